@@ -8,23 +8,33 @@ slots, a worker capped at 1,024 MiB held 2,060.
 
 ## The rule today
 
-A plugin with a teardown runs in each task process, which has a name and a folder of its own, unless
-it declares `scope = "worker"`. Release 0.5's rule, below, read the teardown's bytecode and skipped
-attributes named as caches. It [lost 40 rows of 40](bugs/rows-depend-on-a-name.md) to a list called `write_cache`.
+Release 0.5's rule, below, read the teardown's bytecode and skipped attributes named as caches. It
+[lost 40 rows of 40](bugs/rows-depend-on-a-name.md) to a list called `write_cache`. Now a plugin is inherited, and a task
+process whose tasks may have changed its copy tears that down too. So no row depends on a guess. A set-up is
+repeated only for what it was seen to do: it left a thread, a connection or a native writer, or it left an
+empty container after asking for something that differs between processes. Any other would come out
+the same, so inheriting it loses nothing.
 
-The price is paid by a large model with a teardown and no scope. Here it is 400 MiB and takes 1 s to
-load, with four slots and 200 tasks of 0.1 s. Three runs each, in turn, on a busy machine. Memory is the
-whole local cluster's.
+### The simpler rule that lost
+
+Commit edd26e1a repeated every plugin that has a teardown, with a name and a folder for each process, unless
+it declared `scope = "worker"`. It saved the rows of most plugins that collect them.
+But an independent test wrote 22 plugins whose teardown only prints. Release 0.5 was right on all, and this rule
+silently wrong on 17. A repeat applied a change twice, undid a later `client.run`, or looked its suffixed name up in
+vain. Fixes for lists and variables left 15. A repeat runs on top of its parent's state, so that list has no end.
+All 22 are right now.
+
+It was costly too. This model is 400 MiB, takes 1 s to load and has a teardown, with four slots and 200 tasks
+of 0.1 s. Three runs each, in turn, on a busy machine. Memory is the whole local cluster's.
 
 | | Seconds | MiB |
 |---|---|---|
 | 0.5, which shared it | 5.2 to 5.4 | 566 |
-| No scope, cap of 4 GiB | 6.5 to 7.5 | 1,862 |
-| No scope, cap of 1 GiB: two slots fit | 11.8 to 13.1 | 1,000 |
-| `scope = "worker"` | 5.2 to 5.4 | 564 |
+| Repeated, cap of 4 GiB | 6.5 to 7.5 | 1,862 |
+| Repeated, cap of 1 GiB: two slots fit | 11.8 to 13.1 | 1,000 |
+| Today | 5.4 to 5.7 | 573 |
 
-The parent then dropped its copy of anything over 100 MiB. It now keeps one where that costs no slot, so
-that `client.run` sees the plugin, which adds 400 MiB to the second row.
+### What stayed
 
 The plan was to delete every check along with the guess. These stayed, since each loss was silent without them:
 
@@ -36,15 +46,9 @@ The plan was to delete every check along with the guess. These stayed, since eac
 | Sparing exit handlers' removals | A scratch folder that results name is emptied when its process is replaced |
 | `task/rows.py`, a digest with no names or bytecode | Either `close` only warns of lost rows, or it raises after every cancelled task of any plugin with a teardown |
 
-The wrong guess was that the rule's worst outcome is an overwritten file. An independent test showed
-[hooks that undo tasks' work](bugs/repeated-hooks-undo-tasks-work.md), in eight of ten plugins that 0.5 set up only once.
-Three ways out were weighed:
-
-- **Once for a worker by default, failing a task that changes the plugin.** It never runs a hook twice, but
-  fails every plugin that collects rows, and every task that caches something on the worker.
-- **Once, if the plugin holds nothing mutable.** Rows may lie in a module, or in an attribute that a task adds,
-  so this grows back into a table of defaults.
-- **Keep the rule, and let unasked hooks delete nothing.** This was built.
+The wrong guess was that a repeat's worst outcome is an overwritten file. Hooks that run during a job also
+[undo tasks' work](bugs/repeated-hooks-undo-tasks-work.md), so those that no scope asked for may delete nothing. Failing any task
+that changes an inherited plugin would be safer still, but breaks every plugin that collects rows.
 
 Patches are now found by comparing every module's and class's entries, and not those that the code names.
 

@@ -9,5 +9,5 @@ Status: fixed
   uses anything larger fails, and names the `scope` to give.
 - **Its cost:** Up to ten times as much comparing after each task of such a plugin. Tasks that only read
   a larger one need `scope = "worker"`.
-- **Fix:** That search is gone. [Each task process](../set-up-scopes.md) now sets up and tears down its own copy.
+- **Fix:** That search is gone. [Each task process](../set-up-scopes.md) that may have changed the plugin now runs its teardown.
 - **Test:** `tests/cluster/test_teardowns.py::test_a_plugin_gathers_rows_whatever_else_it_has`, `tests/task/test_rows.py`

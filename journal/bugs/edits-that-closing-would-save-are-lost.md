@@ -15,5 +15,5 @@ Status: fixed
 - **Its cost:** Tasks that only read a container of over 20,000 members which `close` goes through need
   `scope = "worker"`. So do tasks that fill a cache past the 2,000 nearest objects, or that change a hot
   dict beside such a plugin on Python 3.12 or later, where all watches share one count of dicts' changes.
-- **Fix:** That search is gone. [Each task process](../set-up-scopes.md) now sets up and tears down its own copy.
+- **Fix:** That search is gone. [Each task process](../set-up-scopes.md) that may have changed the plugin now runs its teardown.
 - **Test:** `tests/cluster/test_teardowns.py::test_a_plugin_gathers_rows_whatever_else_it_has`, `tests/task/test_rows.py`

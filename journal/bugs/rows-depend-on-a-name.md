@@ -5,6 +5,5 @@ Status: fixed
 - **Found by:** a review of the source
 - **Showed as:** 0 of 40 rows were saved from a list called `write_cache`, with no error. Called `rows`, it raised.
 - **Cause:** A plugin that used `local_directory` was set up once, and the search for what tasks had added to it skipped such names.
-- **Fix:** A plugin with a teardown runs in [each task process](../set-up-scopes.md), unless it declares otherwise.
-- **Cost:** A large plugin must declare `scope = "worker"`.
+- **Fix:** [No name or bytecode decides](../set-up-scopes.md). A task process that may have changed a plugin runs its teardown.
 - **Test:** `tests/cluster/test_ordinary_plugins.py::test_each_process_spools_in_its_own_folder_and_saves_under_its_own_name`

@@ -179,7 +179,7 @@ def test_a_patch_is_applied_once(fleet, keep):
     assert client.submit(lambda: statistics.mean([1])).result(60) == 2
 
 
-def test_a_metric_that_can_be_registered_only_once_needs_the_workers_scope(fleet):
+def test_a_metric_that_can_be_registered_only_once_is_inherited(fleet):
     class Metrics(WorkerPlugin):
         def setup(self, worker):
             import prometheus_client
@@ -191,7 +191,7 @@ def test_a_metric_that_can_be_registered_only_once_needs_the_workers_scope(fleet
 
     client = fleet.start(1)
     client.register_plugin(Metrics(), name="metrics")
-    assert "scope = 'worker'" in str(client.submit(abs, -1).exception(60))
+    assert client.submit(abs, -1).result(60) == 1
 
 
 class Saving(Plugin):
@@ -399,6 +399,8 @@ def test_a_processs_folder_has_what_the_workers_set_up_left_in_its_own(fleet):
 
 def test_a_later_call_gives_every_processs_plugin_a_new_value_but_changes_none_in_place(fleet):
     class Rates(Saving):
+        scope = "process"
+
         def setup(self, worker):
             self.rows, self.rates = [], {"EUR": 1}
 

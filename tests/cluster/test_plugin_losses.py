@@ -53,6 +53,8 @@ def test_a_task_reads_the_workers_hdf5_file_and_fails_if_it_writes(fleet, way):
 class Doubling(Saving):
     """Its library is first imported by its set-up."""
 
+    scope = "process"
+
     def owner(self):
         library = importlib.import_module("library")
         return getattr(library, self.where, library)
@@ -94,6 +96,8 @@ def test_a_plugin_that_gathers_rows_applies_its_patch_once(fleet, where):
 
 def test_a_patch_that_a_repeat_skips_stays(fleet):
     class Once(Saving):
+        scope = "process"
+
         def setup(self, worker):
             import colorsys
 

@@ -178,7 +178,7 @@ def test_a_plugin_gathers_rows_whatever_else_it_has(fleet, begin):
     client.gather(client.map(add, "abc"))
     client.unregister_worker_plugin("rows")
     assert noted(fleet.folder, "rows") == list("abc")
-    assert noted(fleet.folder, "set-ups") == noted(fleet.folder, "teardowns")
+    assert len(noted(fleet.folder, "set-ups")) == (1 if begin is with_table else 2)
 
 
 @pytest.mark.parametrize("unregisters", [False, True])

@@ -8,10 +8,11 @@ import sqlite3
 import subprocess
 import tempfile
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
-from slackwater import TeardownError, get_worker
+from slackwater import TeardownError, WorkerPlugin, get_worker
 from tests.cluster.test_teardowns import Rows, replace, with_table
 from tests.libraries.s3 import S3
 
@@ -78,16 +79,53 @@ def test_only_the_last_teardown_empties_a_table(fleet, execute):
 
 
 @pytest.mark.parametrize("cap", ["512MiB", "1GiB"])
-def test_the_parent_keeps_a_large_plugin_if_it_has_room_and_empties_no_table(fleet, execute, cap):
-    execute("insert into rows values(1)")
+def test_the_parent_keeps_its_copy_of_a_large_plugin_if_it_has_room(fleet, cap):
     client = fleet.start(1, cap=cap, slots=2)
-    client.register_plugin(Rows(fleet.folder, with_table, lambda *_: execute("delete from rows")))
-    assert execute("select * from rows") == [(1,)]
+    client.register_plugin(Rows(fleet.folder, with_table, scope="process"))
     (is_kept,) = client.run(lambda: "rows" in get_worker().plugins).values()
     assert is_kept == (cap == "1GiB")
-    if not is_kept:
-        with pytest.warns(RuntimeWarning, match="may not delete"):
-            client.close()
+
+
+def test_a_teardown_alone_repeats_no_set_up_and_undoes_no_later_one(fleet):
+    class Doubling(WorkerPlugin):
+        def setup(self, worker):
+            self.cache, worker.model = {}, SimpleNamespace(rate=2 * worker.model.rate)
+
+        def teardown(self, worker):
+            print("done")
+
+    client = fleet.start(1)
+    client.run(lambda: setattr(get_worker(), "model", SimpleNamespace(rate=1)))
+    client.register_plugin(Doubling())
+    client.run(lambda: setattr(get_worker().model, "floor", 5))
+    assert client.submit(lambda: vars(get_worker().model)).result(60) == {"rate": 2, "floor": 5}
+
+
+def test_a_processs_name_finds_what_its_workers_would(fleet):
+    def look_up(self, worker):
+        self.found = {"w0": 7}.get(worker.name), worker.name == "w0", f"{worker.name}" == "w0"
+
+    client = fleet.start(1)
+    client.register_plugin(Rows(fleet.folder, look_up))
+    assert client.submit(lambda: get_worker().plugins["rows"].found).result(60) == (7, True, False)
+
+
+def test_teardowns_of_one_set_up_do_not_each_pass_a_shared_spool_on(fleet):
+    def begin(self, worker):
+        with_table(self, worker)
+        self.spool = Path(worker.local_directory, "spool")
+
+    def end(self, worker):
+        with self.spool.open("a") as file:
+            file.writelines(self.rows)
+        shutil.copy(self.spool, self.folder / f"{worker.name}.saved")
+
+    client = fleet.start(1, cap="512MiB")
+    client.register_plugin(Rows(fleet.folder, begin, end))
+    run_and_replace(client, lambda: get_worker().plugins["rows"].rows.append("a"))
+    with pytest.raises(TeardownError, match="saved twice"):
+        client.unregister_worker_plugin("rows")
+    assert [each.read_text() for each in fleet.folder.glob("*.saved")] == ["a"]
 
 
 def test_a_repeat_deletes_no_object(fleet):

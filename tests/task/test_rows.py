@@ -1,9 +1,11 @@
 """A change that a task makes to a plugin is noticed wherever it is kept."""
 
+import gzip
 import io
 import logging.handlers
 import sqlite3
 import threading
+from importlib.machinery import ModuleSpec
 from types import ModuleType, SimpleNamespace
 
 import numpy as np
@@ -23,7 +25,7 @@ def modules(monkeypatch):
 
 
 def is_noticed(thing, use):
-    watched = Rows(SimpleNamespace(thing=thing), None, [])
+    watched = Rows(SimpleNamespace(thing=thing), None, list)
     use(thing)
     return watched.may_have_changed()
 
@@ -73,6 +75,7 @@ def insert(database):
 
 GATHERERS = {
     "named as a cache": (Writer, lambda it: it.write_cache.append(1)),
+    "compressed": (lambda at: gzip.open(at / "rows", "wt"), lambda it: it.write("a")),  # noqa: SIM115
     "count": (lambda _: {"rows": 0}, lambda it: it.update(rows=1)),
     "large list": (lambda _: [0] * 30_000, lambda it: it.__setitem__(-1, 1)),
     "nested": (
@@ -125,6 +128,6 @@ def test_a_use_that_leaves_no_rows_is_not(tmp_path, way):
 
 def test_rows_in_a_modules_own_buffer_count(modules):
     modules.append(tracking := ModuleType("tracking"))
-    tracking.buffer = []
+    tracking.buffer, tracking.__spec__ = [], ModuleSpec("tracking", None)
     assert not is_noticed(None, str)
     assert is_noticed(None, tracking.buffer.append)

@@ -16,6 +16,7 @@ import functools
 import gc
 import glob
 import os
+import sys
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from typing import Any
@@ -32,6 +33,10 @@ _DELETES = (
     "each task process runs this plugin's setup and teardown, even during a job, so they may not "
     "delete {}. Declare scope = 'worker' to run them once for a worker, or scope = 'process' if "
     "that is safe"
+)
+_SHARES_FILE = (
+    "it read {}, which another of the worker's teardowns has filled, so rows could be saved twice. "
+    "Declare scope = 'process', so that each task process sets the plugin up for itself"
 )
 
 
@@ -105,6 +110,24 @@ def claiming(
                 was_for_staging = not ("://" in path or os.path.exists(path))
                 if int(owner) == os.getpid() and was_for_staging:
                     os.unlink(link)
+
+
+@contextlib.contextmanager
+def keeping_apart() -> Iterator[None]:
+    """For teardowns of one set-up, whose spool is one file. Each would pass the others' rows on."""
+
+    def check(event: str, arguments: tuple[Any, ...]) -> None:
+        if is_on and event == "open" and not isinstance(path := arguments[0], int):
+            is_read = arguments[2] & os.O_ACCMODE != os.O_WRONLY
+            if is_read and _gate.slackwater_is_claimed(os.fsencode(os.path.realpath(path)), False):
+                raise Unchecked(_SHARES_FILE.format(path))
+
+    is_on = True
+    sys.addaudithook(check)  # which can't be removed
+    try:
+        yield
+    finally:
+        is_on = False
 
 
 def is_claiming() -> bool:

@@ -1,8 +1,8 @@
 """Sets plugins and preloads up in one process, and tears them down.
 
-Each teardown follows one set-up, in the same process. A base runs both, and its forks either
-inherit what it did or each run both again. They do so if there is a teardown, unless the plugin's
-scope is the worker.
+A base runs both, and its forks either inherit what it did or each run both again:
+docs/reference/plugins.md has the rule. Unless the plugin's scope is the worker, a fork
+whose tasks may have changed an inherited copy tears that down too, so that no row is missed.
 """
 
 from __future__ import annotations
@@ -35,7 +35,7 @@ from slackwater.task import (
 )
 from slackwater.task.loops import Loop
 from slackwater.task.stopping import time_limit
-from slackwater.task.worker import ProcessWorker, Worker, acting_as
+from slackwater.task.worker import ProcessWorker, Worker, acting_as, noting_questions
 
 _SCOPES = "worker", "process"
 _ADVICE = (
@@ -90,6 +90,7 @@ class _Applied:
     handlers: list[tuple[Any, Any]] = field(default_factory=list)  # of logging, that it added
     patched: patches.Patches = field(default_factory=patches.Patches)
     has_thread: bool = False
+    varies: bool = False  # another process's set-up could come to other names
     is_set_up: bool = False
 
     def doubt(self) -> str:
@@ -183,9 +184,13 @@ class Plugins:
     def look_for_rows(self) -> None:
         """After a task."""
         for applied in [each for each, it in self._watched.items() if it.may_have_changed()]:
-            del self._watched[applied]
+            # A large table can't be seen whole, and is seldom more than read.
+            if self._watched.pop(applied).sees_all or applied.is_own or not _is_large(applied):
+                self._gathering.append(applied.source)
+            if not applied.is_own:
+                applied.worker, applied.loop = self._process_worker(), Loop()
+                applied.is_own = applied.is_guarded = True
             applied.has_rows = True
-            self._gathering.append(applied.source)
 
     def advice_on_missing(self) -> str:
         """For a task that has not found a file, a table or a server."""
@@ -205,7 +210,7 @@ class Plugins:
     def after_fork(self) -> None:
         self._told, self._latest = Applied([]), []
         for applied in self._applied.values():
-            applied.is_own = False
+            applied.is_own = applied.has_rows = False
         self._watched, self._own_worker = {}, None
 
     def _adopt(self, sources: list[str]) -> None:
@@ -214,13 +219,23 @@ class Plugins:
             applied.is_own = True
 
     def _watch(self) -> None:
-        own = [each for each in self._applied.values() if each.teardown and each.is_own]
+        found = [each for each in self._applied.values() if each.teardown and self.serves_tasks]
         self._watched = {
-            each: self._watched.get(each)
-            or rows.Rows(each.plugin, each.teardown, map(vars(self._worker).get, each.attributes))
-            for each in own
-            if self.serves_tasks and not each.has_rows
+            each: self._watched.get(each) or self._rows_of(each)
+            for each in found
+            if not each.has_rows and (each.is_own or each.scope != "worker")
         }
+
+    def _rows_of(self, applied: _Applied) -> rows.Rows:
+        def attributes() -> list[Any]:
+            return [value for name, value in list(worker.items()) if name not in others]
+
+        others = (worker := vars(self._worker)).keys() - applied.attributes.keys()
+        return rows.Rows(applied.plugin, applied.teardown, attributes)
+
+    def _process_worker(self) -> Worker:
+        self._own_worker = self._own_worker or ProcessWorker(self._worker, self._shared_files)
+        return self._own_worker
 
     def _apply(self, source: str, context: Context) -> None:
         earlier, worker = self._applied.get(source), vars(self._worker)
@@ -245,7 +260,10 @@ class Plugins:
             applied.is_repeated = source in context.repeated and applied.scope != "worker"
             inherited_files.note_streams()
         elif not error:
-            by_default = not applied.scope and (bool(applied.teardown) or remains.needs_repeats())
+            given = [value for name, value in worker.items() if value is not attributes.get(name)]
+            by_default = not applied.scope and (
+                remains.needs_repeats() or _collects(applied, given, remains.has_output)
+            )
             applied.is_repeated = by_default or applied.scope == "process"
             self.shares_connections |= bool(remains.connections) and not applied.is_repeated
             self._latest.append(applied)
@@ -310,8 +328,7 @@ class Plugins:
         with contextlib.ExitStack() as stack:
             if self.serves_tasks:
                 if applied.teardown or applied.scope == "process":
-                    own = self._own_worker or ProcessWorker(self._worker, self._shared_files)
-                    applied.worker = self._own_worker = own
+                    applied.worker = self._process_worker()
                 stack.enter_context(inherited_files.sparing_others())
                 applied.is_guarded = not applied.scope
             if applied.is_guarded:
@@ -320,10 +337,16 @@ class Plugins:
                 stack.enter_context(patches.lifting(applied.patched))
             elif applied.scope != "worker":
                 stack.enter_context(patches.noting(applied.patched))
+            draws: list[object] = []
+            questions: list[str] = []
+            if applied.teardown and not (self.serves_tasks or applied.scope):
+                questions = stack.enter_context(noting_questions(self._worker))
+                draws = stack.enter_context(scopes.noting_draws())
             if set_up := getattr(plugin, prefix + "setup", None):
                 with acting_as(applied.worker), scopes.noting_exit_handlers() as handlers:
                     applied.loop.set_up(set_up(applied.worker))
                 applied.teardown = applied.teardown or (_leave_to_python if handlers else None)
+        applied.varies = bool(draws or questions)
         _own_attributes(applied).update(later)
         applied.is_set_up = True
 
@@ -354,7 +377,9 @@ class Plugins:
             claiming = claims.claiming(prefix, applied.has_rows, applied.doubt, own, not is_guarded)
             limit = time_limit(TEARDOWN_SECONDS, f"its teardown took over {TEARDOWN_SECONDS:g} s")
             sparing = removals.putting_off(put_off) if is_guarded else contextlib.nullcontext()
-            with limit, claiming, sparing, acting_as(applied.worker):
+            is_shared = not (applied.scope or applied.is_repeated)
+            apart = claims.keeping_apart() if is_shared else contextlib.nullcontext()
+            with limit, claiming, sparing, apart, acting_as(applied.worker):
                 applied.loop.tear_down(applied.teardown(applied.worker))
             inherited_files.flush()
 
@@ -393,6 +418,22 @@ class Plugins:
         for source, applied in self._applied.items():
             if source.endswith(PLUGIN_SUFFIX) and plugin_name(source) == name:
                 self._worker.plugins[name], current[name] = applied.plugin, source
+
+
+def _is_large(applied: _Applied) -> bool:
+    return applied.size > LARGE_SET_UP
+
+
+def _collects(applied: _Applied, given: list[Any], has_output: bool) -> bool:
+    """Whether it has left a native writer, or a buffer and names that processes should not share.
+
+    It has `given` the worker those values. Its teardown would see tasks' rows in any case.
+    """
+    if applied.teardown in (None, _leave_to_python) or _is_large(applied):
+        return applied.teardown is _leave_to_python
+    values = [*_own_attributes(applied).values(), *given]
+    has_writer = has_output and rows.digest(values) is None
+    return has_writer or (applied.varies and rows.has_empty_container(values))
 
 
 def _leave_to_python(_: Worker) -> None:

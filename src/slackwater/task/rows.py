@@ -1,11 +1,11 @@
 """Tells whether tasks have changed a plugin, and so may have given its teardown rows to save.
 
-This decides only how loudly a lost or clashing teardown is reported, never where one runs.
 Whatever can't be seen whole counts as changed.
 """
 
 from __future__ import annotations
 
+import contextlib
 import enum
 import functools
 import gc
@@ -15,9 +15,10 @@ import re
 import sys
 import weakref
 from collections import deque
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Mapping
 from datetime import date, timedelta
 from decimal import Decimal
+from itertools import islice
 from types import (
     BuiltinFunctionType,
     CellType,
@@ -25,9 +26,11 @@ from types import (
     FunctionType,
     GetSetDescriptorType,
     MemberDescriptorType,
+    MethodDescriptorType,
     MethodType,
     ModuleType,
     SimpleNamespace,
+    WrapperDescriptorType,
 )
 from typing import Any
 
@@ -41,7 +44,7 @@ _NO_ROWS = (
     *("psycopg2.pool.", "psycopg_pool.", "pyarrow._s3fs.", "redis.connection.", "requests."),
     *("s3fs.", "sqlalchemy.engine.base.Engine.", "sqlalchemy.pool.", "urllib3.", "slackwater."),
     *("_asyncio.", "socket.", "threading.", "_thread.", "functools._lru_cache_", "pathlib."),
-    *("_io.FileIO.", "_io.Buffered", "_io.TextIOWrapper.", "logging.Logger.", "logging.Root"),
+    *("_io.FileIO.", "logging.Logger.", "logging.Root"),
 )
 _SCALARS = frozenset({int, float, str, bytes, bool, type(None), object})
 _CONTAINERS = dict, list, set, frozenset, tuple, deque
@@ -50,30 +53,49 @@ _CONSTANT = (
     *(GetSetDescriptorType, MemberDescriptorType, date, timedelta, Decimal),
 )
 _WRAPPERS = MethodType, CellType, SimpleNamespace, functools.partial, classmethod, staticmethod
+_STREAMS = io.TextIOWrapper, io.BufferedWriter, io.BufferedReader, io.BufferedRandom
+_NATIVE = BuiltinFunctionType, MethodDescriptorType, WrapperDescriptorType
 _DUNDER = re.compile("__.+__|_abc_impl")  # Python's own entries in a module or a class
 
 
 class Rows:
     """Covers the plugin, the worker's attributes, the user's modules and the handlers of logs."""
 
-    def __init__(self, plugin: Any, teardown: Any, attributes: Iterable[Any]) -> None:
+    def __init__(self, plugin: Any, teardown: Any, attributes: Callable[[], list[Any]]) -> None:
         function = getattr(teardown, "__func__", teardown)
-        self._roots = [plugin, function, *attributes]
+        self._roots, self._attributes = [plugin, function], attributes
         self._globals = getattr(function, "__globals__", {})
         self._modules: list[Any] = []
         self._module_count = 0
         self._first = self._digest()
+
+    @property
+    def sees_all(self) -> bool:
+        return self._first is not None
 
     def may_have_changed(self) -> bool:
         return self._first is None or self._digest() != self._first
 
     def _digest(self) -> int | None:
         if self._module_count != len(sys.modules):
-            self._module_count, self._modules = len(sys.modules), users_modules()
+            self._module_count = len(sys.modules)
+            self._modules = [each for each in users_modules() if getattr(each, "__spec__", None)]
         spaces = [self._globals, *(vars(it) for it in self._modules if type(it) is ModuleType)]
         values = [value for space in spaces for value in _values(space)]
         handlers = [each() for each in logging._handlerList]  # type: ignore[attr-defined]
-        return digest([*self._roots, *values, *handlers])
+        return digest([*self._roots, *self._attributes(), *values, *handlers])
+
+
+def has_empty_container(values: list[Any]) -> bool:
+    """Among these, or within dicts and the user's own objects: a place for tasks to fill."""
+    for value in islice(values, MOST_OBJECTS):
+        if issubclass(kind := type(value), (dict, list, set, deque)) and not value:
+            return True
+        if kind is dict:
+            values += islice(value.values(), MOST_OBJECTS)
+        elif kind is SimpleNamespace or (is_users_own(value) and not callable(value)):
+            values += _values(getattr(value, "__dict__", {}))
+    return False
 
 
 def digest(roots: list[Any]) -> int | None:
@@ -108,11 +130,20 @@ def _members(value: Any) -> list[Any] | None:
         return [value.closed or value.tell()]
     if kind in _WRAPPERS:
         return gc.get_referents(value)
-    if any(type(vars(each).get("__new__")) is BuiltinFunctionType for each in kind.__mro__[:-1]):
-        return None  # native code makes it
+    if kind in _STREAMS:  # only a plain file's buffers are flushed after each task
+        with contextlib.suppress(ValueError):  # it is detached
+            lower = getattr(value, "buffer", value)
+            return [] if type(getattr(lower, "raw", lower)) is io.FileIO else None
+    if _is_native(kind):  # type: ignore[arg-type]
+        return None
     state = object.__getattribute__(value, "__dict__") if kind.__dictoffset__ else None
     others = [each for each in gc.get_referents(value) if each is not state]
     return [state, *others] if state is not None or others else None
+
+
+@functools.lru_cache(1024)
+def _is_native(kind: type) -> bool:
+    return any(type(it) in _NATIVE for each in kind.__mro__[:-1] for it in vars(each).values())
 
 
 def _values(space: Mapping[str, Any]) -> list[Any]:

@@ -6,11 +6,14 @@ import atexit
 import contextlib
 import importlib
 import os
+import random
 import sys
 import threading
+import time
 import traceback
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -18,10 +21,12 @@ from slackwater.protocol.plugins import LARGE_SET_UP
 from slackwater.system.linux import trim_heap
 from slackwater.task import descriptors, file_systems
 from slackwater.task.belongings import is_users_package
+from slackwater.task.imports import being_imported
 from slackwater.task.stacks import current_frames
 
 # Threads that only wait, or that their libraries start again in a fork.
 _IDLE = "threading", "concurrent.futures.thread", "tqdm._monitor"
+_VARYING = os.getpid, os.urandom, time.time, time.time_ns, time.strftime, datetime.now
 
 
 @dataclass(slots=True)
@@ -31,6 +36,7 @@ class Remains:
     size: int = 0  # without its imports, which a fork would not repeat
     connections: set[int] = field(default_factory=set)
     has_thread: bool = False  # whose work a fork would miss
+    has_output: bool = False  # a file that is open to write
 
     def needs_repeats(self) -> bool:
         """Whether a fork would find it broken. A large one is shared despite a connection."""
@@ -53,6 +59,7 @@ def watching() -> Iterator[Remains]:
             remains.size -= resident() - before
             importing.release()
 
+    files = descriptors.written().keys()
     trim_heap()
     remains.size, bootstrap._find_and_load = -resident(), load_uncounted
     try:
@@ -62,7 +69,25 @@ def watching() -> Iterator[Remains]:
         trim_heap()
         remains.size = max(remains.size + resident(), 0)
         remains.connections = descriptors.connections() - connections - file_systems.connections()
+        remains.has_output = bool(descriptors.written().keys() - files)
         remains.has_thread = any(map(_does_work, set(threading.enumerate()) - threads))
+
+
+@contextlib.contextmanager
+def noting_draws() -> Iterator[list[object]]:
+    """Whether the block takes its process's id, the time or a random number, outside imports."""
+    draws, profile = list[object](), sys.getprofile()
+
+    def note(_: object, event: str, callee: Any) -> None:
+        if event == "c_call" and (callee in _VARYING or isinstance(callee.__self__, random.Random)):
+            draws.extend(() if any(being_imported()) else [callee])
+            sys.setprofile(profile if draws else note)
+
+    sys.setprofile(note)
+    try:
+        yield draws
+    finally:
+        sys.setprofile(profile)
 
 
 @contextlib.contextmanager

@@ -59,6 +59,25 @@ class Worker:
         return f"<Worker {self.address!r}, name: {self.name}>"
 
 
+class _OwnName(str):
+    """A process's in any text that it is put in, and its worker's in a comparison or a look-up."""
+
+    def __eq__(self, other: object) -> bool:
+        return other in (self.rpartition("-")[0], str(self))
+
+    def __ne__(self, other: object) -> bool:
+        return not self == other
+
+    def __hash__(self) -> int:
+        return hash(self.rpartition("-")[0])
+
+    def __int__(self) -> int:
+        return int(self.rpartition("-")[0])
+
+    def __reduce__(self) -> tuple[type, tuple[str]]:
+        return str, (str(self),)
+
+
 class ProcessWorker(Worker):
     """What a plugin is given in a task process: the worker, with a name and a folder of its own.
 
@@ -74,7 +93,7 @@ class ProcessWorker(Worker):
 
     def __getattribute__(self, name: str) -> Any:
         value = super().__getattribute__(name)
-        return value + self._suffix if name in _IDENTIFYING else value
+        return _OwnName(value + self._suffix) if name in _IDENTIFYING else value
 
     @property
     def local_directory(self) -> str:
@@ -84,6 +103,24 @@ class ProcessWorker(Worker):
                 with contextlib.suppress(FileExistsError):
                     os.symlink(each.path, os.path.join(own, each.name))
         return own
+
+
+class _AskedWorker(Worker):
+    def __getattribute__(self, name: str) -> Any:
+        if name in (*_IDENTIFYING, "local_directory"):
+            _asked.append(name)
+        return super().__getattribute__(name)
+
+
+@contextlib.contextmanager
+def noting_questions(worker: Worker) -> Iterator[list[str]]:
+    """What the block asks that a `ProcessWorker` would answer differently."""
+    _asked.clear()
+    worker.__class__ = _AskedWorker
+    try:
+        yield _asked
+    finally:
+        worker.__class__ = Worker
 
 
 class WorkerPlugin:
@@ -97,7 +134,7 @@ class WorkerPlugin:
         """Runs before the worker's next task. Every task process inherits or repeats it."""
 
     def teardown(self, worker: Any) -> Any:
-        """Follows each `setup` in its process. Unless `scope` is "worker", that is every one."""
+        """Runs as a plugin or a process ends. Unless `scope` is "worker", it sees tasks' rows."""
 
 
 class Task:
@@ -188,6 +225,7 @@ def blocked() -> Iterator[None]:
 
 
 _IDENTIFYING = "name", "id", "address", "worker_address"
+_asked: list[str] = []
 _WORTH_SHARING = ("slackwater.client", "distributed")  # every task that waits imports these
 folder = SimpleNamespace(path="")  # the local directory
 current: Worker | None = None  # set only in task processes
