@@ -21,3 +21,10 @@ def test_needs_that_are_alike_count_as_the_largest():
     for need in 100, 120, 90, 110:
         needs.learn(need, 0.3)
     assert needs.usual == 120
+
+
+def test_only_the_large_tasks_say_how_long_a_need_takes_to_show():
+    needs = Needs()
+    for need, seconds in (700, 2), (60, 500), (400, 70), (700, 3):
+        needs.learn(need, seconds)
+    assert needs.longest == 70

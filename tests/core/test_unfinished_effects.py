@@ -117,17 +117,52 @@ def test_those_behind_one_that_rests_wait_only_once_in_all():
     assert all(node.has(slot, 140) for slot in range(6))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/guessed-need-starves-a-task.md")
-def test_a_guess_does_not_keep_a_task_from_one_that_waits_for_it():
-    node = Busy(slots=2)
-    node.run(1, scratch=750)
-    node.grows(0, 250)
-    node.run(2, scratch=750)
-    for _ in range(120):
+def running_after(node, seconds):
+    for _ in range(seconds):
         node.now += 1
         node.tell(events.Signal.TICK)
         node.says(0)
-    assert sorted(node.running) == [1, 2]
+    return sorted(node.running)
+
+
+def beside_a_held_back_task(size=250, **more):
+    node = Busy(slots=2)
+    node.run(1, scratch=750)
+    node.grows(0, size)
+    node.run(2, scratch=750, **more)
+    return node
+
+
+def test_a_guess_does_not_keep_a_task_from_one_that_waits_for_it():
+    assert running_after(beside_a_held_back_task(), 120) == [1, 2]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/guessed-need-starves-a-task.md")
+def test_nor_from_one_of_another_kind():
+    assert running_after(beside_a_held_back_task(group=7), 1000) == [1, 2]
+
+
+def test_a_guess_stands_while_a_similar_task_bears_it_out():
+    assert running_after(beside_a_held_back_task(size=400), 1000) == [1]
+
+
+def test_it_stands_for_longer_if_the_large_tasks_were_slow():
+    node = beside_a_held_back_task(longest=70)
+    assert running_after(node, 690) == [1]
+    assert running_after(node, 20) == [1, 2]
+
+
+def test_also_if_only_this_worker_knew_that_when_they_were_sent():
+    node = Busy(slots=2)
+    for key in range(1, 5):
+        node.run(key)
+    assert acts_and_grows(node, 0, 700)
+    node.now += 70
+    node.says(0, Holding(FRESH * MIB, 700 * MIB), Result(1, CHECKSUM, 70, b"x", had_effect=True))
+    assert acts_and_grows(node, 0, 300)
+    node.held[0] = 300, 0
+    node.finishes(1)
+    assert running_after(node, 600) == [3]
 
 
 def test_one_that_has_fitted_alone_starts_with_no_room_to_spill():

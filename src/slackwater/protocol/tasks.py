@@ -39,6 +39,7 @@ class Run(Message):
     group: int = 0  # to which its slot time is charged
     most_scratch: int = 0  # that any similar task has needed lately
     linger_ms: int = 0  # for which its Done may wait for others, as the scheduler is busy
+    longest: int = 0  # seconds that a similar task of much scratch has run
     # Its particulars, which are set only if it has options or has finished before.
     sets_up: bool = False  # it runs in the parent of the task processes, which inherit what it did
     is_personal: bool = False  # if it `sets_up`: only for its user, who is no operator

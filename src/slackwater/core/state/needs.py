@@ -21,6 +21,7 @@ class Needs:
 
     usual: int = 0
     most: int = 0  # a decaying maximum
+    longest: int = 0  # seconds, for which one that needed half of that has run
     _recent: tuple[int, ...] = ()
     _of_long: tuple[int, ...] = ()  # the same, but 0 for a short task
 
@@ -28,6 +29,8 @@ class Needs:
         self._recent = need, *self._recent[: RECENT - 1]
         self._of_long = need if seconds > LONG_SECONDS else 0, *self._of_long[: RECENT - 1]
         self.most = max(need, self.most * 255 // 256)
+        if 2 * need >= self.most:
+            self.longest = max(self.longest, int(seconds))
         needs, few = sorted(self._recent), len(self._recent) // FEW
         planned = max(needs[few], sorted(self._of_long)[-1 - few])
         self.usual = needs[bisect_right(needs, ALIKE * planned) - 1]

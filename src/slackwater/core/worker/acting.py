@@ -29,6 +29,7 @@ class Acting:
             for task in self._slots.queue:  # these were sent before the scheduler knew it
                 if task.run.group == group and task.is_untried:
                     task.scratch = max(task.scratch, scratch)
+                    task.longest = max(task.longest, self._store.now - slot.started)
         return scratch
 
     def is_in_turns(self, task: Task) -> bool:

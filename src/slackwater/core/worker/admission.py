@@ -26,6 +26,8 @@ LOOKAHEAD = 32  # queued tasks whose inputs may be brought in early
 OUSTED_BEFORE_ALONE = 2  # a task that has been ousted this often is expected to need everything
 HELD_BACK_SECONDS = 2.0  # after which a task starts if it may fit, though it is not expected to
 SETTLED_SECONDS = 10.0  # a task that has run this long is then taken to need what it holds
+# One that has run this long, and this many times as long as the large ones did, is not like them.
+OVERDUE_SECONDS, OVERDUE_TIMES = 100.0, 10
 
 
 class Admission:
@@ -162,6 +164,7 @@ class Admission:
         settled = [each for each in running if now - each.started > SETTLED_SECONDS]
         claims -= sum(max(each.expected - each.held, 0) for each in settled)
         is_worth_trying = claims <= usable // 8 or 0 < task.ousted <= OUSTED_BEFORE_ALONE
+        is_worth_trying |= len(settled) == len(running) and _is_disproved(task, running, now)
         return is_worth_trying and claims + task.least <= room
 
     def _make_room(self, task: Task, slot: Process | None, short: int) -> bool:
@@ -240,3 +243,18 @@ class Admission:
         slot.grow(min(max(planned, least, spare), ledger.available))
         slots.deal(slot, task)
         return True
+
+
+def _is_disproved(task: Task, running: list[Process], now: float) -> bool:
+    """Whether a similar task is long overdue to need what this one is expected to.
+
+    It may be waiting for this one to start.
+    """
+    patience = max(OVERDUE_SECONDS, OVERDUE_TIMES * max(task.longest, task.run.longest))
+    return not task.reasons and any(
+        each.task
+        and each.task.run.group == task.run.group
+        and max(each.peak, each.held) - each.base < task.scratch // 2
+        and now - each.started > patience
+        for each in running
+    )

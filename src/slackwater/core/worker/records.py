@@ -46,6 +46,7 @@ class Task(Struct, gc=False, eq=False):
     overtaken: int = 0  # by urgent tasks
     reasons: tuple[Reason, ...] = ()  # for which it has been started again
     least: int = 0  # the memory that it had asked for when it last had to give way
+    longest: float = 0.0  # as in Run, of those that have ended here since it was sent
     restarts: int = 0  # times that the user's code was begun again for want of memory
     from_disk: bool = False  # its inputs don't fit both stored and unpickled
     has_seceded: bool = False  # as far as the scheduler knows
