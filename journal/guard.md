@@ -116,7 +116,8 @@ The soak's mix starts few tasks again even in version 0.2 (2 of 4,321), so it is
 - A file in memory that a task has closed is not counted without a cgroup.
 - Two tasks that attach one segment are each charged for it. Charging one would leave it uncharged
   between that task's end and the other's next grant.
-- Under 1 GiB a core, many threads can still fill more than the slack between two looks.
+- Under 1 GiB a core, many threads can still fill more than the slack between two looks, unless
+  [their page faults are counted](counting-page-faults.md).
 - A fork can come to be charged for the 20 to 30 MiB that it still shares with its template. With
   six users on 8 slots and 512 MiB, the ledger was 11 to 16% of the cap above what was held. Letting a
   survey raise an estimate of zero in a process that has forked left 11 to 13%, so that was not kept.

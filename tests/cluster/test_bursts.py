@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from slackwater.client.errors import TaskMemoryError
 from slackwater.runtime.measures import anonymous_memory, process_tree
 from tests.cluster.rig import MIB, Rig
 
@@ -40,7 +41,6 @@ def test_a_burst_of_threads_never_passes_a_small_cap():
             rig.check_intact(blocks)
 
 
-@pytest.mark.xfail(strict=False, reason="threads with blocked signals can outrun the guard")
 def test_nor_does_one_that_takes_more_than_there_is():
     with Rig(1) as rig:
         for _ in range(10):
@@ -49,6 +49,7 @@ def test_nor_does_one_that_takes_more_than_there_is():
             task, deadline = rig.on("0", make_burst(), 20 * MIB), time.monotonic() + 120
             while not task.done():  # the rig's own looks are too far apart
                 assert sum(map(anonymous_memory, pids)) <= rig.cap and time.monotonic() < deadline
+            assert isinstance(task.exception(), TaskMemoryError)
 
 
 def make_large_task():

@@ -2,8 +2,10 @@
 
 import contextlib
 import os
+import shlex
 import signal
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -58,6 +60,21 @@ DETACH = f"setsid sh -c '{SLEEP}'; :"
 )
 def test_a_program_that_the_worker_has_not_seen_dies_with_it_and_its_guard(fleet, line, options):
     assert not outlives_its_worker(fleet, line, **options)
+
+
+NAP = "open('new', 'w').write(str(os.getpid())); os.rename('new', 'pid'); time.sleep(99)"
+WAYS = {
+    "a fork that starts a session": f"os.fork() and os.wait(); os.setsid(); {NAP}",
+    "a fork that starts a group": f"os.fork() and os.wait(); os.setpgrp(); {NAP}",
+    "a daemon": f"ctypes.CDLL(None).daemon(1, 1); {NAP}",
+    "posix_spawn": f"os.posix_spawnp('sh', ['sh', '-c', {SLEEP!r}], os.environ, setsid=True)",
+}
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_so_does_one_that_is_detached_with_no_exec_of_the_gates(fleet, way):
+    line = shlex.join([sys.executable, "-c", f"import ctypes, os, time; {WAYS[way]}"])
+    assert not outlives_its_worker(fleet, line)
 
 
 @pytest.mark.parametrize(

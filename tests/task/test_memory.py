@@ -24,6 +24,7 @@ from tests.deploy.processes import eventually
 
 SIZE = 96 * MIB
 SAMPLED = 24 * MIB  # by which memory that no call announces may pass the limit
+PR_TASK_PERF_EVENTS_DISABLE = 31
 FILL = f"import time; x = [b'1' * 2**20 for _ in range({SIZE // MIB})]; time.sleep(0.05)"
 
 
@@ -100,9 +101,15 @@ def resized(file):
         touch(block)
 
 
+def stop_counting_faults():
+    """As where the kernel gives no counter."""
+    assert ctypes.CDLL(None).prctl(PR_TASK_PERF_EVENTS_DISABLE) == 0
+
+
 def without_ticks(function):
     def call():
         signal.signal(signal.SIGURG, signal.SIG_IGN)
+        stop_counting_faults()
         function()
 
     return call
@@ -114,6 +121,7 @@ def in_a_reserve():
 
 def with_signals_blocked():
     signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+    stop_counting_faults()
     in_a_reserve()
 
 
@@ -187,6 +195,7 @@ def test_what_one_thread_waits_for_is_no_cover_for_another(worker):
         libc, block = ctypes.CDLL(None), mmap.mmap(-1, 4 * GIB, mmap.MAP_PRIVATE)
         start, thread = ctypes.byref(ctypes.c_char.from_buffer(block)), ctypes.c_void_p()
         signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+        stop_counting_faults()
         libc.pthread_create(ctypes.byref(thread), None, libc.malloc, ctypes.c_size_t(4 * SIZE))
         ctypes.memset(start, 1, 2 * SIZE)
         time.sleep(60)

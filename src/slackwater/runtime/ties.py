@@ -40,8 +40,8 @@ def tied(target: int) -> Iterator[None]:
 class Ties:
     """Ties tasks' programs to their worker. Its guard would end them, but may be killed too.
 
-    A task process's own group is tied from its start. A program that leads a new group connects to
-    `address` before it runs, and is killed when that connection breaks: see the gate's family.c.
+    A task process's own group is tied from its start. The leader of a new group connects to
+    `address` at once, and is killed when that connection breaks: see the gate's family.c.
     `follow` finds those whose parents have no gate, and those that have closed the connection.
     """
 

@@ -32,6 +32,7 @@ PER_THREAD int inside;
 static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
 static struct member *me;
 static cell had_room_at;
+static cell faulted; /* since the last measure, as far as threads' counters have told */
 static int64_t page_size, resident, present, outside_heap, heap_end, issued, measured_at;
 static int64_t pending; /* allocated by malloc, and still untouched */
 static int64_t surge;   /* twice the latest growth that no allocation announced */
@@ -117,6 +118,7 @@ static int64_t count_copies(int64_t growth) {
 
 static void measure(int64_t allocated) {
     int64_t statm[6], now = now_us(), spent = issued - credit;
+    faulted = 0;
     if (!read_numbers("/proc/self/statm", statm, 6)) { /* out of descriptors: assume the worst */
         pending += spent;
         return;
@@ -138,8 +140,9 @@ static void measure(int64_t allocated) {
     surge = MIN(surge, page->largest / 8);
     measured_at = now;
     /* Address space that malloc did not ask for (stacks, libraries, reserves) is not pending, and
-     * hides none of what has been filled. Whoever has spent beyond the credit is still arriving. */
-    int64_t announced = MIN(spent, issued) + MAX(arriving, allocated);
+     * hides none of what has been filled. Whoever has spent beyond the credit is still arriving,
+     * and a block that was just allocated has been spent too. */
+    int64_t announced = MIN(MAX(spent - allocated, 0), issued) + MAX(arriving, allocated);
     pending = MAX(pending + MIN(widening, announced - filled), 0);
     issued = credit = LEAST_CREDIT;
 }
@@ -311,6 +314,16 @@ void on_tick(int number) {
     inside = 0;
 }
 
+/* This thread has touched that much more. What the process was issued is paid for already. */
+void on_faults(int64_t size) {
+    if (!page || inside || ((faulted += size) <= issued && !is_over())) return;
+    inside = 1;
+    pthread_mutex_lock(&lock);
+    if (faulted > issued || is_over()) await_room(0, 0);
+    else pthread_mutex_unlock(&lock);
+    inside = 0;
+}
+
 /* Gives up the room that the process does not use. A task's untouched blocks stay charged. */
 EXPORT void slackwater_rest(int task_has_ended) {
     inside = 1;
@@ -396,7 +409,8 @@ EXPORT struct page *slackwater_attach(const char *path, int as_root) {
     if (old) munmap(old, sizeof *page);
     else begin(), start_ticking(), pthread_atfork(before_fork, share_heap, after_fork);
     start_obeying();
-    if (as_root) mark_family(page), start_trimmer(), measure(0), pending = 0;
+    if (as_root) stop_counting(), start_counting(); /* with a root's step */
+    if (as_root) untie_group(), mark_family(page), start_trimmer(), measure(0), pending = 0;
     inside = 0;
     for (int i = 0; as_root && i < 63; i++) page->first_files |= (int64_t)(fcntl(i, F_GETFD) >= 0) << i;
     if (as_root && join()) publish(0), page->root = getpid();
@@ -407,5 +421,5 @@ EXPORT struct page *slackwater_attach(const char *path, int as_root) {
 __attribute__((constructor)) static void on_load(void) {
     const char *path = getenv("SLACKWATER_GATE");
     if (path) slackwater_attach(path, 0), watch_program();
-    if (page) shelter_tracker();
+    if (page) tie_program();
 }

@@ -18,6 +18,7 @@
 #include <sys/wait.h>
 
 #define LOWEST_TIE 100 /* clear of the descriptors that scripts choose */
+#define MOST_INHERITED 8 /* descriptors from there on, past which a group is only tied twice */
 #define TRACKER ".resource_tracker " /* multiprocessing's, which removes what the dead have left */
 
 void add_relative(struct relatives *list, struct relative relative) {
@@ -97,14 +98,19 @@ void mark_family(struct page *tree) {
     setrlimit(RLIMIT_LOCKS, &limit);
 }
 
-/* Any other group is killed as a whole when the worker dies: see runtime/ties.py. */
-void shelter_tracker(void) {
-    if (holds_text(getpid(), "cmdline", TRACKER)) setpgid(0, 0);
+static int find_tie(void) {
+    for (int file = LOWEST_TIE; file < LOWEST_TIE + MOST_INHERITED; file++)
+        if (fcntl(file, F_GETSIG) == SIGKILL && fcntl(file, F_GETOWN) == -getpid()) return file;
+    return -1;
 }
 
-/* Comes before an exec. Returns a descriptor that the leader of a new group must keep, or -1. */
+/* For a fork that has become a task process, whose group the worker ties. */
+void untie_group(void) { syscall(SYS_close, find_tie()); }
+
+/* Has the group that this process leads killed when the worker dies: see runtime/ties.py.
+ * Returns the descriptor that it must keep for that, or -1 if it has made none. */
 int tie_group(void) {
-    if (!page || !*page->ties || getpgrp() != getpid() || getpid() == page->root) return -1;
+    if (!page || !*page->ties || getpgrp() != getpid() || getpid() == page->root || find_tie() >= 0) return -1;
     struct sockaddr_un address = {AF_UNIX};
     socklen_t size = stpcpy(address.sun_path + 1, page->ties) - (char *)&address;
     int made = socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0), tie = fcntl(made, F_DUPFD, LOWEST_TIE);
@@ -113,6 +119,22 @@ int tie_group(void) {
     fcntl(tie, F_SETOWN, -getpid()), fcntl(tie, F_SETSIG, SIGKILL), fcntl(tie, F_SETFL, O_ASYNC);
     return tie;
 }
+
+/* A program is detached before any of the gate has run if posix_spawn does it. */
+void tie_program(void) {
+    if (holds_text(getpid(), "cmdline", TRACKER)) untie_group(), syscall(SYS_setpgid, 0, 0);
+    else tie_group();
+}
+
+#define DETACHING(call) \
+    int outcome = call, saved = errno; \
+    if (outcome >= 0) tie_group(); \
+    return errno = saved, outcome
+
+EXPORT pid_t setsid(void) { DETACHING(NEXT(setsid)()); }
+EXPORT int setpgid(pid_t pid, pid_t group) { DETACHING(NEXT(setpgid)(pid, group)); }
+EXPORT int setpgrp(void) { return setpgid(0, 0); }
+EXPORT int daemon(int keeps_folder, int keeps_files) { DETACHING(NEXT(daemon)(keeps_folder, keeps_files)); }
 
 /* Kills all that have the tree's mark. Returns how many of them had not yet ended. */
 EXPORT int slackwater_end_family(struct page *tree) {

@@ -147,4 +147,5 @@ void start_trimmer(void) {
     pthread_sigmask(SIG_SETMASK, &all, &old); /* the task's signals must not land on it */
     pthread_create(&thread, NULL, keep_trimming, NULL);
     pthread_sigmask(SIG_SETMASK, &old, NULL);
+    take_fault_signal();
 }

@@ -20,7 +20,7 @@
 static const char *const FORKABLE[] = {"libpython", "blas", "libgomp", "libomp", "libiomp",
                                        "libarrow.", "libstdc++"};
 
-static PER_THREAD int timer;
+PER_THREAD int timer;
 static pthread_key_t ending;
 
 /* Each that has a core may fill for the guard's shortest look, and for two ticks if the guard is
@@ -37,6 +37,7 @@ static void count_threads(int change) {
 static void end_thread(void *unused) {
     count_threads(-1);
     remove_alarm();
+    stop_counting();
     syscall(SYS_timer_delete, timer);
 }
 
@@ -48,6 +49,7 @@ static void start_timer(void) {
     if (syscall(SYS_timer_create, CLOCK_THREAD_CPUTIME_ID, &event, &timer)) timer = -1;
     syscall(SYS_timer_settime, timer, 0, &often, NULL);
     sigemptyset(&tick), sigaddset(&tick, TICK), pthread_sigmask(SIG_UNBLOCK, &tick, NULL);
+    start_counting();
 }
 
 void start_ticking(void) {

@@ -154,7 +154,12 @@ EXPORT extern __typeof__(mmap) mmap64 __attribute__((alias("mmap")));
     return done ? (ssize_t)done : more
 
 EXPORT ssize_t read(int file, void *data, size_t size) {
+    touch_for_read(file, data, size, -1);
     IN_PIECES(8 * MIB, 1, NEXT(read)(file, data + done, part));
+}
+EXPORT ssize_t pread(int file, void *data, size_t size, off_t at) {
+    touch_for_read(file, data, size, at);
+    return NEXT(pread)(file, data, size, at);
 }
 EXPORT ssize_t write(int file, const void *data, size_t size) {
     if (fence_bytes(file, data, size, -1)) return size;
@@ -189,6 +194,7 @@ EXPORT int posix_fallocate(int file, off_t at, off_t size) {
     return error ? error : NEXT(posix_fallocate)(file, at, size);
 }
 EXPORT extern __typeof__(sendfile) sendfile64 __attribute__((alias("sendfile")));
+EXPORT extern __typeof__(pread) pread64 __attribute__((alias("pread")));
 EXPORT extern __typeof__(pwrite) pwrite64 __attribute__((alias("pwrite")));
 EXPORT extern __typeof__(posix_fallocate) posix_fallocate64
     __attribute__((alias("posix_fallocate")));
