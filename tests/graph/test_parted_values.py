@@ -88,15 +88,36 @@ def test_masked_blocks_under_a_plain_meta_have_one_machines_masks(client):
         assert masks_under_a_plain_meta() == on_one_machine(masks_under_a_plain_meta)
 
 
-@open_bug("argument-with-a-future-shares-no-objects")
-@pytest.mark.parametrize("holder", ["object", "long list"])
+@pytest.mark.parametrize("holder", ["object", "long list", "list given twice", "set"])
 def test_any_argument_that_holds_a_future_shares_its_other_objects(client, holder):
     things, future = [Thing() for _ in range(1500)], client.submit(abs, -1)
     if holder == "object":
         network = SimpleNamespace(first=things[0], future=future)
-        assert client.submit(lambda all, one: all.first is one, network, things[0]).result()
+        look = lambda all, one: all.first is one and all.future.result()  # noqa: E731
+        assert client.submit(look, network, things[0]).result() == 1
+    elif holder == "long list":
+        look = lambda all, one: all[0] is one and all[-1]  # noqa: E731
+        assert client.submit(look, [*things, future], things[0]).result() == 1
+    elif holder == "set":
+        look = lambda all, one: all == {one, 1}  # noqa: E731
+        assert client.submit(look, {things[0], future}, things[0]).result()
     else:
-        assert client.submit(lambda all, one: all[0] is one, [*things, future], things[0]).result()
+        both, owner = [things[0], future], SimpleNamespace(first=things[0])
+        look = lambda a, b, owner: a is b and a[0] is owner.first and a[1]  # noqa: E731
+        assert client.submit(look, both, both, owner).result() == 1
+
+
+def test_many_items_beside_a_future_share_their_objects(client):
+    def owners(items):
+        return len({id(each.owner) for each in items[:-1]}), items[-1]
+
+    owner = Thing()
+    items = [*(SimpleNamespace(owner=owner) for _ in range(1500)), client.submit(abs, -1)]
+    assert client.submit(owners, items).result() == (1, 1)
+    copied = client.submit(list, items[-3:]).result()  # as a call's only object
+    assert copied[0].owner is copied[1].owner
+    pair = owner, items[-1]
+    assert client.submit(lambda a, b: a[0] is b[0], pair, pair).result()
 
 
 def test_a_bags_items_are_equal_copies_of_those_that_its_function_has(client):

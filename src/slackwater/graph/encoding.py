@@ -10,10 +10,9 @@ from contextvars import copy_context
 from functools import partial
 from itertools import chain
 from operator import getitem
-from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
+from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any
 
-from dask.base import is_dask_collection
 from dask.task_spec import Alias, DataNode, GraphNode, Task, TaskRef
 from dask.utils import is_namedtuple_instance
 from msgspec.structs import replace
@@ -35,7 +34,7 @@ from slackwater.graph.nodes import (
     is_fused,
     is_plain,
 )
-from slackwater.graph.tangles import Tangles, data_in
+from slackwater.graph.tangles import Tangles, data_in, ignores_futures
 from slackwater.program import (
     AFTER,
     CACHED,
@@ -227,18 +226,27 @@ class Encoder:
             return inner.take((len(outer) - 1,))
 
         inner = Scope(resolve)
-        steps = [self.value(each, inner) for each in repeated]
-        loaded: dict[int, Any] = {id(v): ((INPUT, -at), v) for at, v in enumerate(repeated, 1)}
+        steps: list[Expression] = []
+        inner.loaded = loaded = dict[int, tuple[Expression, Any]]()
         if linked:
-            with self._naming:
-                parts = self._tangles.parts(linked, self.filler.batch.owners)
-            steps.append((CALL, (), *[self.value(each, inner) for each in (links.load, *parts)]))
-            take = CALL, (), self.value(getitem, inner), (INPUT, -len(steps))
+            steps.append(self._linked(linked, inner))
+            take = CALL, (), self.value(getitem, inner), (INPUT, -1)
             loaded |= {id(each): ((*take, at), each) for at, each in enumerate(linked)}
-        inner.loaded, scope.loaded = loaded, {}
+        for each in repeated:
+            steps.append(self.value(each, inner))
+            loaded[id(each)] = (INPUT, -len(steps)), each
+        scope.loaded = {}
         body = [(-at, each, ()) for at, each in enumerate([*steps, encode(inner)], 1)]
         inputs = (scope.take(at) if type(at) is int else outer[at[0]] for at in inner.positions)
         return SUBGRAPH, body, *inputs
+
+    def _linked(self, values: list[Any], scope: Scope) -> Expression:
+        """Gives a list of them, in which they share what they did."""
+        if (whole := self._tangles.as_one(values)) is not None:
+            return self._with_futures(whole, scope)
+        with self._naming:
+            parts = self._tangles.parts(values, self.filler.batch.owners)
+        return CALL, (), *[self.value(each, scope) for each in (links.load, *parts)]
 
     def node(self, node: Any, scope: Scope) -> Expression:
         """Encodes a node of a Dask graph, or one of its arguments."""
@@ -308,13 +316,18 @@ class Encoder:
             if not is_namedtuple_instance(value):  # a subclass becomes a plain one, as on Dask
                 kind = next((each for each in kind.__mro__ if each in _REBUILDABLE), kind)
             if kind not in _REBUILDABLE and not is_namedtuple_instance(value):
-                # xarray's last step carries the whole Dataset along, and never looks at its data.
-                unused = kind is MethodType and is_dask_collection(value.__self__)
-                context = copy_context()
-                context.run(REDUCE_HANDLE.set, _as_unused if unused else self._as_reference)
-                return context.run(self._serialised, value, scope, name, uses)
-            parts = chain.from_iterable(value.items()) if isinstance(value, dict) else value
+                return self._with_futures(value, scope, name, uses)
+            parts = [*chain.from_iterable(value.items())] if isinstance(value, dict) else [*value]
+
+        def rebuild(scope: Scope) -> Expression:
             return self._container(kind, [self.value(part, scope) for part in parts], scope)
+
+        return rebuild(scope) if scope.loaded else self._sharing(parts, rebuild, scope)
+
+    def _with_futures(self, value: Any, scope: Scope, name: str = "", uses: int = 0) -> Expression:
+        context = copy_context()
+        context.run(REDUCE_HANDLE.set, _as_unused if ignores_futures(value) else self._as_reference)
+        return context.run(self._serialised, value, scope, name, uses)
 
     def _as_reference(self, handle: Handle) -> Any:
         self._futures[handle.id] = None

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections import Counter
 from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping
+from contextvars import copy_context
 from dataclasses import dataclass
 from functools import partial
 from itertools import chain, pairwise
@@ -11,11 +12,12 @@ from operator import attrgetter
 from types import FunctionType, MethodType
 from typing import Any
 
+from dask.base import is_dask_collection
 from dask.task_spec import Alias, DataNode, GraphNode, Task, TaskRef
 
 from slackwater.dask_compat.expansion.templates import Template
 from slackwater.graph import hazards
-from slackwater.graph.batch import Handle
+from slackwater.graph.batch import REDUCE_HANDLE, BuriedHandle, Handle
 from slackwater.graph.nodes import (
     ATOMS,
     MEMO_ENTRIES,
@@ -29,7 +31,8 @@ from slackwater.serialization import gaps, links, loans, overlaps
 from slackwater.serialization.links import Census
 from slackwater.serialization.values import goes_by_name, serialize_among
 
-MOST_OPENED = 1_000  # objects in a container, since linking them takes their number squared
+MOST_LINKED = 1_000  # values that are sent apart, since that takes their number squared
+_CONTAINERS = list, tuple, dict, set, frozenset
 _HOLDERS = tuple, frozenset, FunctionType, MethodType, type(len)
 
 
@@ -79,13 +82,19 @@ class Tangles:
         given = list(filter(_may_share, data))
         if len(given) < 2:
             return [], []
-        given = self._with_rebuilt_opened(given)
+        given = self._with_rebuilt_opened(given, set())
         distinct, uses = {id(each): each for each in given}, Counter(map(id, given))
         linked = self._sharing(list(distinct.values()))
         for each in linked:
             distinct.pop(id(each), None)
         twice = (each for number, each in distinct.items() if uses[number] > 1)
-        return linked, [each for each in twice if _has_identity(each) or self._census(each).objects]
+        return linked, list(filter(self._holds_object, twice))
+
+    def as_one(self, linked: list[Any]) -> list[Any] | None:
+        """One value to send in their place, if they can't be sent as `parts`."""
+        censuses = list(map(self._census, linked))
+        is_whole = len(linked) > MOST_LINKED or any(each.has_futures for each in censuses)
+        return [each.value for each in censuses] if is_whole else None
 
     def with_data_inside(self, node: Any) -> Any:
         """Moves a fused task's arguments into its steps, if they share objects with their data."""
@@ -114,20 +123,22 @@ class Tangles:
             sent.append(before.sent)
         return sent
 
-    def _with_rebuilt_opened(self, values: list[Any]) -> list[Any]:
-        """A container that holds a future is sent item by item."""
-        found, uses = [], Counter(map(id, values))
+    def _with_rebuilt_opened(self, values: list[Any], opened: set[int]) -> list[Any]:
+        """A container that holds a future is sent item by item. It comes after its items."""
+        found = []
         for each in values:
-            if uses[id(each)] == 1 and self._holds_future(each):
+            if id(each) not in opened and self._is_rebuilt(each):
+                opened.add(id(each))
                 items = [*each, *each.values()] if isinstance(each, dict) else each
-                if len(inner := list(filter(_may_share, items))) <= MOST_OPENED:
-                    found += self._with_rebuilt_opened(inner)
-                    continue
+                found += self._with_rebuilt_opened(list(filter(_may_share, items)), opened)
             found.append(each)
         return found
 
-    def _holds_future(self, value: Any) -> bool:
-        is_container = isinstance(value, list | tuple | dict) and not holds_no_object(value)
+    def _holds_object(self, value: Any) -> bool:
+        return bool(_has_identity(value) or self._census(value).objects or self._is_rebuilt(value))
+
+    def _is_rebuilt(self, value: Any) -> bool:
+        is_container = isinstance(value, _CONTAINERS) and not holds_no_object(value)
         return is_container and not self._census(value).size
 
     def _sharing(self, values: list[Any]) -> list[Any]:
@@ -172,11 +183,34 @@ class Tangles:
         if (entry := self._censuses.pop(id(value), None)) is None:
             sent = hazards.guarded(value)
             try:
-                entry = links.census(sent), value
-            except Exception:  # it holds a future, or the encoder will say what is wrong with it
+                entry = _census_of(sent), value
+            except Exception:  # it is rebuilt, or the encoder will say what is wrong with it
                 entry = Census(sent, [], 0), value
         _remember(self._censuses, id(value), entry)
         return entry[0]
+
+
+def _is_sent_with_futures(value: Any) -> bool:
+    """Whether the futures in it stay futures. A container's become their results."""
+    return not (isinstance(value, _CONTAINERS) or ignores_futures(value))
+
+
+def ignores_futures(value: Any) -> bool:
+    """xarray's last step carries the whole Dataset along, and never looks at its data."""
+    return type(value) is MethodType and is_dask_collection(value.__self__)
+
+
+def _census_of(value: Any) -> Census:
+    try:
+        return links.census(value)
+    except BuriedHandle:
+        if not _is_sent_with_futures(value):
+            raise
+    context = copy_context()
+    context.run(REDUCE_HANDLE.set, lambda _: (int, ()))
+    found = context.run(links.census, value)
+    objects = [each for each in found.objects if not isinstance(each, Handle)]
+    return Census(value, objects, found.size, has_futures=True)
 
 
 def _remember(memo: dict[Any, Any], key: Any, entry: Any) -> None:

@@ -35,6 +35,7 @@ class Census:
     value: Any
     objects: list[Any]  # those in it that have an identity, and some that pickling made
     size: int  # roughly, in bytes
+    has_futures: bool = False
 
     @functools.cached_property
     def ids(self) -> set[int]:
