@@ -188,6 +188,24 @@ def test_it_adds_to_a_log_that_a_first_run_would_empty_or_rotate(worker, path, k
     assert path.read_text() == "line\n"
 
 
+@pytest.mark.parametrize("fence", [Fence.ON, Fence.QUIET, Fence.REPLAY])
+@pytest.mark.parametrize(
+    ("kind", "options", "names"),
+    [
+        (logging.FileHandler, {"mode": "w"}, ["log"]),
+        (logging.handlers.RotatingFileHandler, {"maxBytes": 7, "backupCount": 1}, ["log", "log.1"]),
+    ],
+)
+def test_but_it_empties_or_rotates_a_log_of_its_own(path, fence, kind, options, names):
+    def read():
+        with tempfile.TemporaryDirectory() as folder:
+            for _ in range(3):
+                log(kind, f"{folder}/log", **options)
+            return {each.name: each.read_text() for each in Path(folder).iterdir()}
+
+    assert second_run(read, fence, looking_at(path)) == dict.fromkeys(names, "line\n")
+
+
 def test_it_may_read_an_hdf_store_that_is_open_for_appending(worker, tmp_path):
     pd, _ = pytest.importorskip("pandas"), pytest.importorskip("tables")
 

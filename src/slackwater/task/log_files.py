@@ -18,7 +18,7 @@ def _append_instead(module: Any) -> None:
     open_file = module.FileHandler._open
 
     def _open(handler: Any) -> Any:
-        if writes.is_fenced():
+        if writes.must_spare(handler.baseFilename):
             handler.mode = handler.mode.replace("w", "a")
         return open_file(handler)
 
@@ -27,9 +27,14 @@ def _append_instead(module: Any) -> None:
 
 def _put_off_rotation(module: Any) -> None:
     """The next first run that logs a line rotates the files."""
+    import glob  # which would otherwise be in every task process
 
-    def unless_fenced(rotate: Any) -> Any:
-        return wraps(rotate)(lambda handler: None if writes.is_fenced() else rotate(handler))
+    def has_older(handler: Any) -> bool:
+        backups = glob.iglob(f"{glob.escape(handler.baseFilename)}.*")
+        return writes.must_spare(handler.baseFilename) or any(map(writes.must_spare, backups))
+
+    def unless_older(rotate: Any) -> Any:
+        return wraps(rotate)(lambda handler: None if has_older(handler) else rotate(handler))
 
     for kind in (module.RotatingFileHandler, module.TimedRotatingFileHandler):
-        kind.doRollover = unless_fenced(kind.doRollover)
+        kind.doRollover = unless_older(kind.doRollover)
