@@ -6,6 +6,7 @@ from simulator import Client, chaos
 from slackwater.core.scheduler.again.generations import Generations
 from slackwater.core.scheduler.placement.dispatch import Placement
 from slackwater.core.scheduler.recovering.recovery import Recovery
+from slackwater.core.scheduler.running.exchanges import Exchanges
 from slackwater.core.scheduler.running.failures import Failures
 from slackwater.core.scheduler.running.lifecycle import Lifecycle
 from slackwater.core.scheduler.running.transitions import Transitions
@@ -44,11 +45,7 @@ MECHANISMS = {
     "a new generation": (Generations, "_replace", lambda *_: True),
     "a copy out of reach": (Lifecycle, "remake", lambda *_: True),
     "a result saved in place of its lineage": (Lifecycle, "save", lambda *_: True),
-    "an exchange that loses a block": (
-        Transitions,
-        "wait_again",
-        lambda _, task: bool(task.exchange),
-    ),
+    "an exchange that loses a block": (Exchanges, "lose", lambda *_: True),
     "a gang that starts": (Transitions, "book", lambda _, task: task.in_gang),
     "an original that returns": (Failures, "clear", lambda *_: True),
 }
