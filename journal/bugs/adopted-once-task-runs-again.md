@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `retry` clears the record that a task has begun, and adopting a run did not make it again.
 - **Fix:** Adopting a run of a `once` task or a rank records where it runs.
 - **Cost:** One fact in the journal for such a run.
-- **Test:** `tests/sim/test_teams.py::test_a_once_task_that_is_found_running_after_a_retry_is_known_to_have_begun`
+- **Test:** `tests/core/test_once.py::test_one_that_is_found_running_after_a_retry_is_known_to_have_begun`

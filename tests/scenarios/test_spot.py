@@ -24,6 +24,18 @@ def test_they_end_though_the_disks_cannot_hold_both_shuffles_twice(disk, store):
     assert figures.seconds < 90.0 and figures.redone < 0.6
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/shuffles-with-little-room-never-end.md")
+def test_they_end_with_little_room_and_no_store():
+    figures = Night(SPILLING, partial(oldest_every, 6.0), 8, 900 * MIB).run(limit=90.0)
+    assert figures.seconds < 90.0
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/disks-that-slow-late-hide-each-other.md")
+def test_disks_that_slow_down_late_cost_little_more_than_making_their_blocks_again():
+    night = Night(SPILLING, partial(disks_crawl, 4, 20.0), 8)
+    assert night.run(limit=60.0).seconds < 2.2 * night.run(losing=False).seconds
+
+
 def test_a_shuffle_outlasts_all_its_workers_in_the_store():
     figures = Night(JOB, partial(all_with_notice, 20.0), 8, store=URL).run()
     assert figures.losses == 8 and figures.redone == 0

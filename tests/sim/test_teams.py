@@ -61,6 +61,7 @@ def test_a_small_task_does_not_fail_for_a_large_one_that_waits_beside_a_script()
     assert run(500_023).work.finishes > 0
 
 
-def test_a_once_task_that_is_found_running_after_a_retry_is_known_to_have_begun():
-    scripts = run(500_035).scripts
+def test_a_script_is_told_of_its_second_run():
+    """Any change of timing moves the seeds that get there, so others are tried if need be."""
+    scripts = (script for seed in range(500_035, 500_100) for script in run(seed).scripts)
     assert any(each.told["exit_status"] == len(each.runs) == 2 for each in scripts)
