@@ -2,11 +2,13 @@
 
 import contextlib
 import importlib
+import logging
 import os
 import shutil
 import sqlite3
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -86,9 +88,16 @@ def test_the_parent_keeps_its_copy_of_a_large_plugin_if_it_has_room(fleet, cap):
     assert is_kept == (cap == "1GiB")
 
 
-def test_a_teardown_alone_repeats_no_set_up_and_undoes_no_later_one(fleet):
+IS_REPEATED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/repeat-runs-on-its-parents-state.md"
+)
+
+
+@pytest.mark.parametrize("begin", [logging.warning, pytest.param(time.strftime, marks=IS_REPEATED)])
+def test_a_teardown_alone_repeats_no_set_up_and_undoes_no_later_one(fleet, begin):
     class Doubling(WorkerPlugin):
         def setup(self, worker):
+            begin("loading")
             self.cache, worker.model = {}, SimpleNamespace(rate=2 * worker.model.rate)
 
         def teardown(self, worker):

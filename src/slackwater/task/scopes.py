@@ -15,6 +15,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from datetime import datetime
 from pathlib import Path
+from types import FrameType
 from typing import Any
 
 from slackwater.protocol.plugins import LARGE_SET_UP
@@ -75,12 +76,16 @@ def watching() -> Iterator[Remains]:
 
 @contextlib.contextmanager
 def noting_draws() -> Iterator[list[object]]:
-    """Whether the block takes its process's id, the time or a random number, outside imports."""
+    """Whether the block takes its process's id, the time or a random number.
+
+    An import or a line of a log does not count.
+    """
     draws, profile = list[object](), sys.getprofile()
 
-    def note(_: object, event: str, callee: Any) -> None:
+    def note(frame: FrameType, event: str, callee: Any) -> None:
         if event == "c_call" and (callee in _VARYING or isinstance(callee.__self__, random.Random)):
-            draws.extend(() if any(being_imported()) else [callee])
+            is_idle = frame.f_globals.get("__name__") == "logging" or any(being_imported())
+            draws.extend(() if is_idle else [callee])
             sys.setprofile(profile if draws else note)
 
     sys.setprofile(note)
