@@ -17,6 +17,7 @@ import dask.dataframe as dd
 import numpy as np
 import pandas as pd
 import pytest
+from dask.array.core import slices_from_chunks
 from dask.base import collections_to_expr
 from dask.core import flatten
 from dask.graph_manipulation import bind, clone
@@ -315,3 +316,32 @@ def test_blocks_of_several_types_are_rounded_by_each_of_dasks_steps(seed):
         return x.rechunk(new, method="tasks", threshold=1, block_size_limit=limit)
 
     check(build, describe_block)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_masked_blocks_under_a_plain_meta(seed):
+    """A limit on blocks makes Dask take several steps, and few cells are masked."""
+    rng = np.random.default_rng(seed)
+    shape = tuple(map(int, rng.integers(*((30, 60, 2) if seed % 3 else (8, 16, 3)))))
+
+    def chunks(fine):
+        counts = (size // 2 if at == fine else rng.integers(3) for at, size in enumerate(shape))
+        draws = zip(shape, counts, strict=True)
+        cuts = (np.sort(rng.choice(size, count, replace=seed % 4 == 0)) for size, count in draws)
+        edges = ([0, *each, size] for each, size in zip(cuts, shape, strict=True))
+        return tuple(tuple(map(int, np.diff(each))) for each in edges)
+
+    old, new, values = chunks(0), chunks(1), rng.random(shape)
+    hidden = values < rng.choice([0, 0.001, 0.01])
+    graph = {}
+    for at, within in zip(np.ndindex(*map(len, old)), slices_from_chunks(old), strict=True):
+        block = np.ma.array(values[within], mask=hidden[within])
+        forms = [block, block.copy().shrink_mask(), block.data, block.astype("f4")]
+        graph["masked", *at] = forms[rng.integers(1 + seed % 5 % 4)]
+    limit = int(rng.choice([1, 1000, 4000]))
+
+    def describe(block):
+        return describe_block(block), np.shape(np.ma.getmask(block))
+
+    array = da.Array(graph, "masked", old, float)
+    check(lambda: array.rechunk(new, threshold=1, block_size_limit=limit), describe)

@@ -78,11 +78,6 @@ def on_one_machine(job):
         return job()
 
 
-def open_bug(name):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
-
-
-@open_bug("rechunk-under-a-plain-meta-drops-empty-masks")
 def test_masked_blocks_under_a_plain_meta_have_one_machines_masks(client):
     with client.as_current():
         assert masks_under_a_plain_meta() == on_one_machine(masks_under_a_plain_meta)

@@ -10,6 +10,7 @@ few new chunks that lie on a *seam* between bands are sewn together from their p
 from __future__ import annotations
 
 import math
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
@@ -117,7 +118,7 @@ def _exchanged(x: Any, steps: list[Chunks], token: str, old_to_new: Any) -> Any:
     for region in product(*regions):
         layer.add(region)
     graph = HighLevelGraph.from_collections(
-        layer.name, layer.finish(x.chunks, chunks), dependencies=[x]
+        layer.name, layer.finish(x.chunks, *steps), dependencies=[x]
     )
     return type(x)(graph, layer.name, chunks, meta=x)
 
@@ -149,8 +150,13 @@ class _Layer:
             join = (casts.join, survey, at) if self._is_surveyed else (arrays.join,)
             self._joins[parts[0]][at] = (self.name, *at), *join, *self._widths(parts[0], at)
 
-    def finish(self, *old_and_new: Chunks) -> ExchangeLayer:
-        edges = [[[0, *accumulate(map(int, axis))] for axis in each] for each in old_and_new]
+    def finish(self, *steps: Chunks) -> ExchangeLayer:
+        """Takes the old chunks, and those after each step."""
+        old, *between, new = ([[0, *accumulate(map(int, a))] for a in each] for each in steps)
+        shares = [
+            [tuple(_share(step[at], *ends) for step in between) for ends in pairwise(axis)]
+            for at, axis in enumerate(old)
+        ]
         cut = casts.cut if self._is_surveyed else arrays.cut
         for number, (part, by_output) in enumerate(self._joins.items()):
             bands = [axis[index] for axis, index in zip(self._bands, part, strict=True)]
@@ -158,10 +164,14 @@ class _Layer:
             if self._is_surveyed:
                 numbers = (tuple(source for source, _ in band.sources) for band in bands)
                 joins.append(((self._notes, *part), casts.notes, *numbers))
-            sources = (zip(*each, strict=True) for each in product(*(b.sources for b in bands)))
+            axes = (
+                [(source, span + axis[source]) for source, span in band.sources]
+                for band, axis in zip(bands, shares, strict=True)
+            )
+            sources = (zip(*each, strict=True) for each in product(*axes))
             tasks = [Task(None, cut, TaskRef((self._source, *at)), *spans) for at, spans in sources]
             label = f"rechunk-{self._token}-{number}"
-            rulers = tuple(map(_Band.ruler, bands, *edges))
+            rulers = tuple(map(_Band.ruler, bands, old, new))
             self._tasks |= declare(label, tasks, dict(enumerate(joins)), len(joins), rulers=rulers)
             size = self._itemsize * math.prod(band.width for band in bands) / len(tasks)
             self._tasks.chunk_bytes[f"divide-{label}"] = size
@@ -230,6 +240,12 @@ def _band(old: tuple[int, ...], sources: list[int], outputs: dict[int, Pieces]) 
         spans.append((source, (old[source], start, _runs(slices), first, len(outputs))))
     widths = {new: _runs(each for _, each in pieces) for new, pieces in outputs.items()}
     return _Band(spans, widths, [pieces[0] for pieces in outputs.values()])
+
+
+def _share(edges: list[int], start: int, stop: int) -> casts.Share:
+    after = bisect_right(edges, start)
+    inner = edges[after : bisect_left(edges, stop)]
+    return after - 1, _runs(slice(*ends) for ends in pairwise([start, *inner, stop]))
 
 
 def _width(pieces: Pieces) -> int:
