@@ -28,6 +28,7 @@ TINY = {
     "history_cost": ("--jobs 50 --users 2", ""),
     "kept_results": ("--tasks 2000", ""),
     "links": ("1 127.0.8.1 127.0.8.2; 1 127.0.8.2 127.0.8.1", ""),
+    "many_clients": ("--clients 2 --workers 1", "SECONDS = LARGE_JOB_SECONDS = 0.3"),
     "overshoot": ("256 1", "HOW = [(8, False, True)]"),
     "parts": ("squares --machines 1", "KEPT = 8 * BLOCK"),
     "placement": ("--seeds 1", "SCENARIOS = {'tiny': Scenario(_of(shapes.nightly, 8), 2)}"),
@@ -45,6 +46,10 @@ TINY = {
     "soak": (
         "--minutes 0.01 --slots 2 --mib-a-slot 512 --workers 1 --users 1",
         "MOST_SECOND_STARTS = MOST_OVERCHARGE = 2",
+    ),
+    "spot": (
+        "",
+        "SCENARIOS = {'tiny': Night(partial(SMALL, parts=8), partial(oldest_every, 9.0), 2)}",
     ),
     "store": ("URL 4 8", "sys.argv[1] = os.getcwd()"),
     "table": ("--help", ""),  # test_table.py runs it

@@ -140,6 +140,26 @@ def test_a_plugin_reaches_a_worker_that_joins_later_once(tmp_path):
         assert (tmp_path / "log").read_text().split() == list(rig.workers())
 
 
+def test_asking_whether_a_shared_lock_is_held_does_not_take_it(rig):
+    class Locking(WorkerPlugin):
+        name = "locking"
+
+        def setup(self, worker):
+            worker.asked = threading.Lock()
+
+    def was_ever_held():
+        return any(get_worker().asked.locked() for _ in range(50_000))
+
+    def hold_and_ask():
+        get_worker().asked.acquire(blocking=False)  # which only one process can
+        return get_worker().asked.locked()
+
+    rig.client.register_plugin(Locking())
+    assert in_both_slots(rig, was_ever_held) == [False, False]
+    assert in_both_slots(rig, hold_and_ask) == [True, True]
+    rig.client.unregister_worker_plugin("locking")
+
+
 def test_a_broken_plugin_is_reported_and_fails_no_task(rig):
     class Broken(WorkerPlugin):
         def setup(self, worker):

@@ -10,6 +10,7 @@ import fcntl
 import functools
 import math
 import os
+import struct
 import threading
 import time
 import weakref
@@ -26,6 +27,7 @@ from slackwater.task.belongings import search, within
 PAUSE_SECONDS = 0.002
 LOCKS: tuple[type, ...] = type(threading.Lock()), type(threading.RLock())
 MOST_SEARCHED = 30_000  # members
+_FLOCK = struct.Struct("hhqqi4x")  # type, whence, start, length and process
 
 common_file = ""  # one that all of the worker's processes can open
 _task_process = os.getpid()  # a task's own forks have plain copies, as on one machine
@@ -60,9 +62,13 @@ class WorkerLock:
         self._original.release()
 
     def locked(self) -> bool:
-        if is_free := not self._depths.get(os.getpid()) and self.acquire(blocking=False):
-            self.release()
-        return not is_free
+        """Only asks, since two that tried to take it would each show the other that it is held."""
+        is_held_here = self._depths.get(os.getpid()) or getattr(self._original, "locked", bool)()
+        if is_held_here or not _is_task_process():
+            return bool(is_held_here)
+        question = _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, self._byte, 1, 0)
+        kind: int = _FLOCK.unpack(fcntl.fcntl(self._file, fcntl.F_GETLK, question))[0]
+        return kind != fcntl.F_UNLCK
 
     def __enter__(self) -> bool:
         return self.acquire()
