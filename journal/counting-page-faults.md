@@ -36,6 +36,8 @@ and `pread` first touch as much of the buffer as the file will fill.
 | After | 235 | 243 | 0 of 40 |
 
 With the guard stopped, 1, 32 or 200 such threads stop within the slack, in a task, a fork or a program.
+On a node of 256 MiB that is full of results, `benchmarks/overshoot.py` peaks at 231 with 8 or 32
+threads, and at 235 to 242 with one.
 
 ## What it costs
 

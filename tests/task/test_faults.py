@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 from task.fake_worker import CannotFit
-from task.test_memory import compiled
+from task.test_memory import compiled, stop_counting_faults
 
 from slackwater.config.limits import GIB, MIB
 from slackwater.runtime.guard import the_guard
@@ -106,6 +106,36 @@ def test_so_do_threads_that_read_a_file_into_a_reserve(worker, tmp_path, call):
         worker.run(task)
     eventually(lambda: is_asleep(worker.process.pid))
     assert 64 * MIB < worker.held_by_tree() < worker.gate.limit + SLACK
+
+
+@pytest.mark.usefixtures("no_guard")
+@pytest.mark.parametrize(
+    "is_counted",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="journal/bugs/uncounted-threads-pass-the-cap.md",
+            ),
+        ),
+    ],
+)
+def test_so_does_a_thread_with_no_ticks(worker, is_counted):
+    def task():
+        signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+        if not is_counted:
+            stop_counting_faults()
+        reserve = mmap.mmap(-1, 4 * GIB, mmap.MAP_PRIVATE)
+        ctypes.memset(ctypes.byref(ctypes.c_char.from_buffer(reserve)), 1, 160 * MIB)
+        return len(bytearray(16 * MIB))
+
+    worker.most = worker.held + 96 * MIB
+    with pytest.raises(CannotFit):
+        worker.run(task)
+    assert worker.held_by_tree() < worker.gate.limit + SLACK
 
 
 def test_a_thread_keeps_no_descriptor_and_leaves_no_counter(worker):
