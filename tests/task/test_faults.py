@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 from task.fake_worker import CannotFit
-from task.test_memory import compiled, stop_counting_faults
+from task.test_memory import PR_TASK_PERF_EVENTS_DISABLE, compiled
 
 from slackwater.config.limits import GIB, MIB
 from slackwater.runtime.guard import the_guard
@@ -127,7 +127,7 @@ def test_so_does_a_thread_with_no_ticks(worker, is_counted):
     def task():
         signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
         if not is_counted:
-            stop_counting_faults()
+            ctypes.CDLL(None).prctl(PR_TASK_PERF_EVENTS_DISABLE)
         reserve = mmap.mmap(-1, 4 * GIB, mmap.MAP_PRIVATE)
         ctypes.memset(ctypes.byref(ctypes.c_char.from_buffer(reserve)), 1, 160 * MIB)
         return len(bytearray(16 * MIB))
