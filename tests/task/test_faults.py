@@ -141,18 +141,20 @@ def test_so_does_a_thread_with_no_ticks(worker, is_counted):
 def test_a_thread_keeps_no_descriptor_and_leaves_no_counter(worker):
     def task():
         def count():
-            return len(os.listdir("/proc/self/fd")), Path("/proc/self/maps").read_text().count(
-                "perf_event"
-            )
+            files = (os.path.realpath(each) for each in Path("/proc/self/fd").iterdir())
+            maps = Path("/proc/self/maps").read_text()
+            return sum("perf_event" in each for each in files), maps.count("perf_event")
 
         before = count()
         with ThreadPoolExecutor(1) as pool:
-            during = pool.submit(count).result()
-        while count() != before:  # a thread is joined just before it ends
-            os.sched_yield()
-        return during[0] - before[0], during[1] - before[1]
+            return before, pool.submit(count).result()
 
-    assert worker.run(task) == (0, 1)
+    worker.run(lambda: None)  # which starts the process's own threads
+    eventually(lambda: is_asleep(worker.process.pid))
+    (files, counters), during = worker.run(task)
+    assert (files, during) == (0, (0, counters + 1))
+    maps = Path(f"/proc/{worker.process.pid}/maps")
+    eventually(lambda: maps.read_text().count("perf_event") == counters)
 
 
 def test_libc_still_has_its_signal(worker):
