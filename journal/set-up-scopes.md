@@ -12,7 +12,7 @@ Release 0.5's rule, below, read the teardown's bytecode and skipped attributes n
 [lost 40 rows of 40](bugs/rows-depend-on-a-name.md) to a list called `write_cache`. Now a plugin is inherited, and a task
 process whose tasks may have changed its copy tears that down too. So no row depends on a guess. A set-up is
 repeated only for what it was seen to do: it left a thread, a connection or a native writer, or it left an
-empty container after asking for something that differs between processes. Any other would come out
+empty container beside a name that differs between processes. Merely asking for one, as for a log, repeated too many. Any other would come out
 the same, so inheriting it loses nothing.
 
 ### The simpler rule that lost

@@ -38,10 +38,10 @@ class Rows(WorkerPlugin):
             file.writelines(f"{each}\n" for each in words)
 
     def setup(self, worker):
-        self.rows = []
+        self.rows, self.pid = [], os.getpid()
         if self.begin:
             self.begin(self, worker)
-        self.note("set-ups", os.getpid())
+        self.note("set-ups", self.pid)
 
     def teardown(self, worker):
         if self.end:

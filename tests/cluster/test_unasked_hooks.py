@@ -5,6 +5,7 @@ import importlib
 import logging
 import os
 import shutil
+import signal
 import sqlite3
 import subprocess
 import tempfile
@@ -15,7 +16,7 @@ from types import SimpleNamespace
 import pytest
 
 from slackwater import TeardownError, WorkerPlugin, get_worker
-from tests.cluster.test_teardowns import Rows, replace, with_table
+from tests.cluster.test_teardowns import Rows, add, replace, with_table
 from tests.libraries.s3 import S3
 
 
@@ -93,11 +94,14 @@ IS_REPEATED = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("begin", [logging.warning, pytest.param(time.strftime, marks=IS_REPEATED)])
+@pytest.mark.parametrize(
+    "begin",
+    [logging.warning, print, lambda _: time.time(), pytest.param(time.strftime, marks=IS_REPEATED)],
+)
 def test_a_teardown_alone_repeats_no_set_up_and_undoes_no_later_one(fleet, begin):
     class Doubling(WorkerPlugin):
         def setup(self, worker):
-            begin("loading")
+            self.began = begin(worker.name)
             self.cache, worker.model = {}, SimpleNamespace(rate=2 * worker.model.rate)
 
         def teardown(self, worker):
@@ -108,6 +112,38 @@ def test_a_teardown_alone_repeats_no_set_up_and_undoes_no_later_one(fleet, begin
     client.register_plugin(Doubling())
     client.run(lambda: setattr(get_worker().model, "floor", 5))
     assert client.submit(lambda: vars(get_worker().model)).result(60) == {"rate": 2, "floor": 5}
+
+
+class Collecting(WorkerPlugin):
+    name = "rows"
+
+    def setup(self, worker):
+        self.rows, self.server = [], 0
+
+    def teardown(self, worker):
+        if self.server:
+            os.kill(self.server, signal.SIGTERM)
+
+
+def test_only_the_last_teardown_stops_a_server(fleet):
+    client = fleet.start(1)
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as server:
+        client.register_plugin(Collecting())
+        client.run(lambda pid: setattr(get_worker().plugins["rows"], "server", pid), server.pid)
+        replace(client, client.submit(add, "a").result(60))
+        assert server.poll() is None
+        with pytest.raises(TeardownError, match="a program that others use"):
+            client.unregister_worker_plugin("rows")
+        assert server.wait(60) == -signal.SIGTERM
+
+
+def test_a_calls_rows_are_not_silently_saved_by_every_process(fleet):
+    client = fleet.start(1)
+    client.register_plugin(Collecting())
+    client.run(add, "a")
+    client.submit(add, "b").result(60)
+    with pytest.raises(TeardownError, match="those earlier rows"):
+        client.unregister_worker_plugin("rows")
 
 
 def test_a_processs_name_finds_what_its_workers_would(fleet):

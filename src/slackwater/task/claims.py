@@ -113,10 +113,12 @@ def claiming(
 
 
 @contextlib.contextmanager
-def keeping_apart() -> Iterator[None]:
-    """For teardowns of one set-up, whose spool is one file. Each would pass the others' rows on."""
+def keeping_apart(may_kill: bool) -> Iterator[None]:
+    """For teardowns of one set-up, which share its spool and its programs."""
 
     def check(event: str, arguments: tuple[Any, ...]) -> None:
+        if is_on and event in ("os.kill", "os.killpg") and arguments[1] and not may_kill:
+            raise PermissionError(_DELETES.format("a program that others use"))
         if is_on and event == "open" and not isinstance(path := arguments[0], int):
             is_read = arguments[2] & os.O_ACCMODE != os.O_WRONLY
             if is_read and _gate.slackwater_is_claimed(os.fsencode(os.path.realpath(path)), False):

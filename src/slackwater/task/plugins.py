@@ -17,7 +17,9 @@ import sys
 import traceback
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from pathlib import PurePath
 from typing import Any
+from uuid import UUID
 
 from slackwater.config.limits import MIB
 from slackwater.protocol.plugins import LARGE_SET_UP, PLUGIN_SUFFIX, Applied, plugin_name
@@ -62,6 +64,10 @@ _CHANGED_LATER = (
     "later set-up has changed its `{}` in place, which a task process's own set-up would undo. "
     "Assign a new value instead"
 )
+_CARRIED = (
+    "tasks have added to a list that later set-up had added to, so each task process's teardown "
+    "has seen those earlier rows. Declare a scope, or give the plugin those rows in a task"
+)
 
 errors: dict[str, Exception] = {}  # of the plugins whose set-up failed, by source
 current: dict[str, str] = {}  # the source of the plugin that has each name
@@ -90,7 +96,8 @@ class _Applied:
     handlers: list[tuple[Any, Any]] = field(default_factory=list)  # of logging, that it added
     patched: patches.Patches = field(default_factory=patches.Patches)
     has_thread: bool = False
-    varies: bool = False  # another process's set-up could come to other names
+    has_own_name: bool = False  # it has kept one that another process's set-up would not
+    carried: list[tuple[list[Any], int]] = field(default_factory=list)  # see `_CARRIED`
     is_set_up: bool = False
 
     def doubt(self) -> str:
@@ -231,6 +238,15 @@ class Plugins:
             return [value for name, value in list(worker.items()) if name not in others]
 
         others = (worker := vars(self._worker)).keys() - applied.attributes.keys()
+        values, noted = (
+            worker | _own_attributes(applied),
+            applied.attributes | applied.own_attributes,
+        )
+        applied.carried = [
+            (value, len(value))
+            for name, (_, digest) in noted.items()
+            if type(value := values.get(name)) is list and value and rows.digest([value]) != digest
+        ]
         return rows.Rows(applied.plugin, applied.teardown, attributes)
 
     def _process_worker(self) -> Worker:
@@ -337,6 +353,7 @@ class Plugins:
                 stack.enter_context(patches.lifting(applied.patched))
             elif applied.scope != "worker":
                 stack.enter_context(patches.noting(applied.patched))
+            known = {id(each): each for each in _state_of(applied)} if applied.teardown else {}
             draws: list[object] = []
             questions: list[str] = []
             if applied.teardown and not (self.serves_tasks or applied.scope):
@@ -346,7 +363,10 @@ class Plugins:
                 with acting_as(applied.worker), scopes.noting_exit_handlers() as handlers:
                     applied.loop.set_up(set_up(applied.worker))
                 applied.teardown = applied.teardown or (_leave_to_python if handlers else None)
-        applied.varies = bool(draws or questions)
+        if draws or questions:
+            answers = [""] if draws else [getattr(self._worker, each) for each in questions]
+            kept = (each for each in _state_of(applied) if id(each) not in known)
+            applied.has_own_name = any(_is_name(each, answers) for each in kept)
         _own_attributes(applied).update(later)
         applied.is_set_up = True
 
@@ -373,15 +393,18 @@ class Plugins:
 
     def _remove(self, source: str, tears_down: bool = True) -> None:
         def tear_down() -> None:
+            is_doubled = any(len(each) > length for each, length in applied.carried)
             own, is_guarded = self.own_connections, applied.is_guarded
             claiming = claims.claiming(prefix, applied.has_rows, applied.doubt, own, not is_guarded)
             limit = time_limit(TEARDOWN_SECONDS, f"its teardown took over {TEARDOWN_SECONDS:g} s")
             sparing = removals.putting_off(put_off) if is_guarded else contextlib.nullcontext()
             is_shared = not (applied.scope or applied.is_repeated)
-            apart = claims.keeping_apart() if is_shared else contextlib.nullcontext()
+            apart = claims.keeping_apart(not is_guarded) if is_shared else contextlib.nullcontext()
             with limit, claiming, sparing, apart, acting_as(applied.worker):
                 applied.loop.tear_down(applied.teardown(applied.worker))
             inherited_files.flush()
+            if is_doubled and is_shared:
+                raise claims.Unchecked(_CARRIED)
 
         applied = self._applied[source]
         prefix = self._prefix(source)
@@ -420,6 +443,16 @@ class Plugins:
                 self._worker.plugins[name], current[name] = applied.plugin, source
 
 
+def _state_of(applied: _Applied) -> list[Any]:
+    return rows.with_members([*_own_attributes(applied).values(), *vars(applied.worker).values()])
+
+
+def _is_name(value: Any, parts: list[str]) -> bool:
+    if issubclass(type(value), str | PurePath | UUID):
+        return any(each in str(value) for each in parts)
+    return type(value) is int and value == os.getpid()
+
+
 def _is_large(applied: _Applied) -> bool:
     return applied.size > LARGE_SET_UP
 
@@ -433,7 +466,9 @@ def _collects(applied: _Applied, given: list[Any], has_output: bool) -> bool:
         return applied.teardown is _leave_to_python
     values = [*_own_attributes(applied).values(), *given]
     has_writer = has_output and rows.digest(values) is None
-    return has_writer or (applied.varies and rows.has_empty_container(values))
+    return has_writer or (
+        applied.has_own_name and any(map(rows.is_buffer, rows.with_members(values)))
+    )
 
 
 def _leave_to_python(_: Worker) -> None:

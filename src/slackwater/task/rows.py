@@ -15,7 +15,7 @@ import re
 import sys
 import weakref
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from datetime import date, timedelta
 from decimal import Decimal
 from itertools import islice
@@ -86,16 +86,20 @@ class Rows:
         return digest([*self._roots, *self._attributes(), *values, *handlers])
 
 
-def has_empty_container(values: list[Any]) -> bool:
-    """Among these, or within dicts and the user's own objects: a place for tasks to fill."""
-    for value in islice(values, MOST_OBJECTS):
-        if issubclass(kind := type(value), (dict, list, set, deque)) and not value:
-            return True
-        if kind is dict:
-            values += islice(value.values(), MOST_OBJECTS)
+def is_buffer(value: Any) -> bool:
+    """A place for tasks to fill."""
+    return issubclass(type(value), (dict, list, set, deque)) and not value
+
+
+def with_members(values: Iterable[Any]) -> list[Any]:
+    """Those of dicts and of the user's own objects."""
+    found = list(values)
+    for value in islice(found, MOST_OBJECTS):
+        if (kind := type(value)) is dict:
+            found += islice(value.values(), MOST_OBJECTS)
         elif kind is SimpleNamespace or (is_users_own(value) and not callable(value)):
-            values += _values(getattr(value, "__dict__", {}))
-    return False
+            found += _values(getattr(value, "__dict__", {}))
+    return found
 
 
 def digest(roots: list[Any]) -> int | None:
