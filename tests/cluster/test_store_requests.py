@@ -157,6 +157,16 @@ def test_a_missing_right_is_named_at_the_start(bucket, right, is_refused):
         LocalCluster(n_workers=0, store=bucket.url)
 
 
+def test_an_object_that_is_refused_to_a_key_that_may_list_is_not_missing(bucket):
+    async def steps(porter):
+        await porter.do(Errand("create"))
+        bucket.refuse = lambda _, name, __: DENIED if name.startswith(WANTED.name) else None
+        with pytest.raises(StoreError, match="s3:GetObject"):
+            await porter.do(Errand("check", WANTED))
+
+    with_porter(bucket, steps)
+
+
 def test_a_key_that_may_not_list_can_tell_what_is_missing_from_what_is_refused(bucket):
     def hide_the_missing(method, name, _):
         return DENIED if method in ("GET", "HEAD") and name not in bucket.objects else None

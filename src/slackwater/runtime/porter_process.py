@@ -101,16 +101,23 @@ class _Store:
     def get(self, name: str, size: int | None = None) -> bytes | None:
         """None if it is missing. S3 refuses that instead, to a key that may not list the bucket.
 
-        So it counts as missing if it is refused both before and after its neighbour is given.
+        For such a key, it counts as missing if it is refused before and after a neighbour is given.
         """
         try:
             return self._get(name, size)
         except PermissionError:
-            if self.is_local or name == "format" or not self._get("format", None):
+            if self.is_local or name == "format" or not self._hides_the_missing():
                 raise
         with contextlib.suppress(PermissionError):
             return self._get(name, size)
         return None
+
+    def _hides_the_missing(self) -> bool:
+        try:
+            self._get("absent", None)
+        except PermissionError:
+            return bool(self._get("format", None))
+        return False
 
     def _get(self, name: str, size: int | None) -> bytes | None:
         path = f"{self.folder}/{name}"
