@@ -8,6 +8,7 @@ import zipfile
 import pytest
 
 from slackwater import Client, get_worker
+from slackwater.task.setup import Callback
 from tests.cluster.rig import MIB, Rig
 
 
@@ -207,21 +208,57 @@ def test_an_uploaded_zip_leaves_one_copy_of_a_part_that_set_up_imported(
         assert rig.client.submit(lambda: get_worker().kept is settings()).result(60)
 
 
-@pytest.mark.parametrize(
-    "text",
-    [
-        "import sys; sys.registered = [{}]",
-        pytest.param(
-            "import sys; vars(sys).setdefault('registered', []).append({})",
-            marks=pytest.mark.xfail(strict=True, reason="it runs where all tasks are forked from"),
-        ),
-    ],
-    ids=["replaces", "adds"],
-)
-def test_an_operators_upload_registers_nothing_for_another_user(write, monkeypatch, text):
+def test_the_installed_version_takes_back_what_an_upload_registered(write, monkeypatch):
+    text = "import sys; sys.registered = [{}]"
     monkeypatch.syspath_prepend(write("site/rates.py", text.format(1)).parent)
     with Rig(1) as rig, Client(rig.client.scheduler.address, name="bob") as bob:
         rig.client.run(lambda: __import__("rates").__name__)
         rig.client.upload_file(write("rates.py", text.format(2)))
-        rig.client.run(int)
+        assert list(rig.client.run(lambda: sys.registered).values()) == [[2]]
         assert bob.submit(lambda: sys.registered).result(60) == [1]
+
+
+@pytest.fixture
+def operator(fleet, write):
+    """Has uploaded version 2 of a module whose version 1 a plugin has imported."""
+    text = "import sys; vars(sys).setdefault('registered', []).append({})"
+    fleet.environment["PYTHONPATH"] += f":{write('site/rates.py', text.format(1)).parent}"
+    operator = fleet.start(workers=1)
+    operator.register_plugin(Callback(lambda: __import__("rates"), False), "rates")
+    operator.upload_file(write("trial/rates.py", text.format(2)))
+    return operator
+
+
+def user(fleet):
+    return fleet.client(token=fleet.command("user", "add", "bob").stdout.strip())
+
+
+def registered(client, **options):
+    return client.submit(lambda: sys.registered, pure=False, **options).result(60)
+
+
+def test_an_operators_upload_registers_nothing_for_another_user(fleet, operator, write):
+    bob = user(fleet)
+    for set_up in operator.run, operator.register_worker_callbacks:
+        with pytest.raises(RuntimeError, match="would replace the installed module rates"):
+            set_up(int)
+    assert (registered(bob), registered(operator)) == ([1], [1, 2])
+    fleet.worker("late")
+    assert registered(bob, workers=["late"]) == [1]
+    other = fleet.client(name="other")
+    for version in 1, 2:  # an upload that hides nothing is everyone's
+        other.upload_file(write("trial/codec.py", f"VERSION = {version}"))
+        assert set(other.run(lambda: __import__("codec").VERSION).values()) == {version}
+    operator.unregister_worker_plugin("rates")
+    bob.upload_file(write("bob/rates.py", "import sys; sys.registered.append(3)"))
+    assert list(bob.run(lambda: sys.registered).values()) == [[1, 3]] * 2
+
+
+def test_a_user_who_is_added_later_is_told_that_an_upload_has_run(fleet, operator):
+    operator.run(int)
+    bob = user(fleet)
+    with pytest.raises(RuntimeError, match=r"installed module rates.*restart the worker"):
+        registered(bob)
+    assert registered(operator) == [1, 2]
+    fleet.worker("restarted")
+    assert registered(bob, workers=["restarted"]) == [1]

@@ -62,6 +62,8 @@ class Context(Record):
     environment: dict[bytes, bytes | None] = {}  # what set-up has changed since the process began
     refusal: str = ""  # why the task must fail
     only_for: int = 0  # the session whose tasks alone it serves, if any: see SettingsChanged
+    keeps_installed: bool = False  # it is everyone's base, and some users have their own tokens
+    is_for_call: bool = False  # in a base; or else it is for plugins
 
 
 class Execute(Message):
@@ -158,6 +160,7 @@ class Prepared(Message):
     repeated: list[str] = []  # as in Context, of those plugins
     once: list[str] = []
     again: bytes = b""  # the call that was made, if another parent can make it harmlessly
+    replaced: list[str] = []  # installed modules in whose place it has run an upload
 
 
 class Idle(Message):

@@ -93,6 +93,12 @@ class File(Message):
     user_name: str = ""
 
 
+class TokenHolders(Message):
+    """The users who have tokens of their own. On a new connection there are none."""
+
+    users: frozenset[int]  # as in Run.user
+
+
 class ForgetFile(Message):
     """No task can use this version any more. One of 0 follows the files of a new connection."""
 
@@ -176,6 +182,6 @@ class Describe(Message):
     key: int
 
 
-ToTasks = Run | Recall | Lease | File | ForgetFile | Recorded | Restarting
+ToTasks = Run | Recall | Lease | File | ForgetFile | TokenHolders | Recorded | Restarting
 _Ends = Done | Erred | Returned | ScriptEnded
 FromTasks = _Ends | Seceded | Describe | Renew | Output | Recorded | Restarting

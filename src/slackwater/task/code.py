@@ -13,7 +13,7 @@ from collections.abc import Iterator
 
 from slackwater import program
 from slackwater.protocol.kits import KIT_FILE, Kit, read_kit
-from slackwater.protocol.slots import INSTALLED
+from slackwater.protocol.slots import INSTALLED, Context
 from slackwater.task import s3_models
 from slackwater.task.reads import Reads
 from slackwater.task.reloads import Reloads
@@ -101,6 +101,31 @@ class Code:
             self._reloads.enter(name, file, in_place, afresh=name in stale and bool(file))
         self._reloads.forget(lambda file: not os.path.exists(os.path.join(self._folder, file)))
         program.forget_functions()
+
+    def use_for_set_up(self, context: Context, afresh: bool) -> list[str]:
+        """Returns the installed modules in whose place an upload would run.
+
+        What that registers with libraries can't be taken back. So where installed modules are to be
+        kept, such uploads count as another user's. A call may still import one by itself.
+        """
+        files = context.code
+        path, sys.path[:] = sys.path[:], [entry for entry in sys.path if entry not in self._path]
+        hiding = {
+            name: file
+            for file in _own(files)
+            if file.endswith(MODULES + ARCHIVES)
+            for name in _modules_in(os.path.join(self._folder, file), file.endswith(ARCHIVES))
+            if _is_installed(name)
+        }
+        sys.path[:] = path
+        if context.is_for_call:
+            self.use(files, afresh=afresh)
+            hiding = {name: file for name, file in hiding.items() if self._reloads.replaces(name)}
+        if hiding and context.keeps_installed:
+            own = (file for file in _own(files) if file not in hiding.values())
+            files = tuple(dict.fromkeys([*own, INSTALLED, *files]))
+        self.use(files, afresh=afresh)
+        return sorted(hiding)
 
     def has(self, module: str) -> bool:
         return module.partition(".")[0] in self._sources

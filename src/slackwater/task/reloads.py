@@ -80,6 +80,10 @@ class Reloads:
             alike = [each for each in others if each[name] is version.entries[name]]
             self._due[name] = file, dict(ChainMap(version.entries, *alike)), left
 
+    def replaces(self, name: str) -> bool:
+        """Whether its present file stands in for one that has run here."""
+        return name in self._due or "" in self._left.get(name, ())
+
     def forget(self, is_gone: Callable[[str], bool]) -> None:
         for left in self._left.values():
             for file in list(filter(is_gone, list(filter(None, left))[:-1])):

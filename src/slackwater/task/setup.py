@@ -6,6 +6,7 @@ import contextlib
 import os
 import pickle
 import re
+import sys
 import warnings
 from collections.abc import Callable
 from functools import partial
@@ -51,7 +52,14 @@ _CLASH = (
     "it takes a result that can't be pickled, and in the process that keeps it, the installed "
     "module {} has read another job's {} on import. Make that result once for each set of variables"
 )
+_REPLACING = (
+    "your upload would replace the installed module {0} in the process that every user's tasks "
+    "come from, and what it registers would reach them. Make this call from a client of another "
+    "name, which has not uploaded {0}, or install your version on the workers. To try a version "
+    "out, use a user's token"
+)
 
+_refusal = ""  # why set-up must not call a function here
 _has_called = False  # since set-up began, it has run a function given to `client.run`
 
 
@@ -83,6 +91,7 @@ class SetUp:
         self._context = Context(Identity())
         self._repeated = 0
         self._clash = ""  # between this job's variables and an earlier one's
+        self._hidden: list[str] = []  # installed modules, by the uploads that set-up sees
         self._connections: set[int] = set()  # that set-up opened
         self._shares_connections = False  # that no repeat opens again
         self._connected_before: set[int] = set()
@@ -92,13 +101,20 @@ class SetUp:
 
     def use(self, context: Context) -> bool:
         """False if a repeat has left this process half set up, and a new fork would be whole."""
+        global _refusal
         self._worker.describe(context.identity)
         self.variables.lift()
         kit, kit_path = self.code.kit_of(context.code)
         outdated = self.variables.outdated_by(kit)
         installed = (each for each in outdated.items() if not self.code.has(each[0]))
         self._clash = next((_CLASH.format(*each) for each in installed), "")
-        self.code.use(context.code, self.plugins.serves_tasks, afresh=bool(outdated))
+        self._hidden, _refusal = [], ""
+        if self.plugins.serves_tasks:
+            self.code.use(context.code, for_task=True, afresh=bool(outdated))
+        elif not context.keeps_installed:
+            self._hidden = self.code.use_for_set_up(context, bool(outdated))
+        elif (hidden := self.code.use_for_set_up(context, bool(outdated))) and context.is_for_call:
+            _refusal = _REPLACING.format(hidden[0])
         with self.code.setting_up():
             self.plugins.use(context, self.code.reload)
             for repeat in context.repeats[self._repeated :]:
@@ -206,6 +222,7 @@ class SetUp:
             bool(call and _has_called),
             self.plugins.failure(preloads),
         )
+        report.replaced = [each for each in self._hidden if call or each in sys.modules]
         forking.prepare_libraries()
         if pool := forking.foreign_pool():
             report.is_forkable, report.repeat = False, call() if call else b""
@@ -235,8 +252,10 @@ class SetUp:
         return not (has_connected or was_connected or changed.keys() - self._own_files or is_large)
 
     def after_fork(self, in_child: bool) -> None:
+        global _refusal
         self.seeds.after_fork(in_child)
         if in_child:
+            _refusal = ""
             thread_ids.after_fork()
             worker_locks.after_fork()
             self.code.after_fork()
@@ -266,6 +285,8 @@ def wait_for_plugins() -> dict[str, str]:
 def call(function: Callable[..., Any], with_worker: bool, /, *args: Any, **kwargs: Any) -> Any:
     """Run by `client.run`."""
     global _has_called
+    if _refusal and function is not has_plugin and function is not wait_for_plugins:
+        raise RuntimeError(_refusal)
     if with_worker:
         kwargs["dask_worker"] = get_worker()
     task = current_worker.task

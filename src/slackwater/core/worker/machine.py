@@ -37,7 +37,16 @@ from slackwater.protocol import workers as link
 from slackwater.protocol.coordination import HeldLocks
 from slackwater.protocol.exchanges import Assemble, Directory, MeasureSections, SectionSizes
 from slackwater.protocol.stamps import Stamps
-from slackwater.protocol.tasks import File, ForgetFile, Lease, Recall, Recorded, Restarting, Run
+from slackwater.protocol.tasks import (
+    File,
+    ForgetFile,
+    Lease,
+    Recall,
+    Recorded,
+    Restarting,
+    Run,
+    TokenHolders,
+)
 from slackwater.protocol.truces import Fence, Fenced, Jury, Plea, Truce
 
 QUIET_SECONDS = 3.0  # without a task, after which peers have most likely finished fetching
@@ -106,6 +115,7 @@ class WorkerMachine:
             Fence: lambda fence: store.outbox.append(leasing.fence(fence)),
             Truce: leasing.truces.heard,
             File: slots.files.add,
+            TokenHolders: slots.files.note_tokens,
             link.Source: tasks.source,
             link.Acquire: self._acquire,
             link.ListUnclaimed: lambda _: self._enrolment.bequeath(),

@@ -65,6 +65,7 @@ class Line:
         self.inherited_epoch = parent.epoch if parent else 0
         self.repeats: tuple[bytes, ...] = parent.repeats if parent else ()  # see Prepared
         self.environment: Environment = {}  # all that its own set-up has changed
+        self.replaced: set[str] = set()  # see Prepared
         self.callers: set[int] = set()  # the sessions whose calls the base has made
         self.again = b""  # of the call that the base is finishing: see Prepared
         self.calls_due: tuple[bytes, ...] = ()  # everyone's, that its base is to make too
@@ -179,7 +180,8 @@ class Line:
             self.end(self.base)
         self.catch_up()
 
-    def base_context(self, code: Code, own: tuple[str, ...], refusal: str = "") -> Context:
+    def base_context(self, code: Code, own: tuple[str, ...], refusal: str | None = None) -> Context:
+        """Only that of a call has a `refusal`, even an empty one."""
         everyones = self.parent.settled if self.parent else ()
         plugins = (*filter(self.inherited.__contains__, everyones), *own)
         return Context(
@@ -189,7 +191,9 @@ class Line:
             owes=self.base.owes if self.base else [],
             broken=self.broken,
             environment=self.missed,
-            refusal=refusal,
+            refusal=refusal or "",
+            keeps_installed=not self.parent and bool(self._files.token_holders),
+            is_for_call=refusal is not None,
         )
 
     def began(self, context: Context) -> None:
@@ -202,6 +206,7 @@ class Line:
             common.bereft.discard(session := session_of(self.base.task.run.key))
             self._calling = None if self._spoilt and not report.repeat else session
         self.again = report.again
+        self.replaced.update(report.replaced)
         self.repeats += (report.repeat,) if report.repeat else ()
         self.environment = self.environment | report.environment
         common.sizes.update(report.sizes)

@@ -35,6 +35,11 @@ FOREIGN = (
     "tasks in the process that keeps it. Make that result as the user who takes it"
 )
 
+REPLACED = (
+    "an operator's set-up ran an upload there in place of the installed module {}, before any user "
+    "had a token. Ask an operator to restart the worker"
+)
+
 
 class SetUp:
     def __init__(self, tree: Tree, files: Files, store: Store) -> None:
@@ -95,6 +100,8 @@ class SetUp:
     def context(self, process: Process, run: Run) -> Context:
         """A process that keeps a user's results comes to serve that user's line."""
         common, (code, refusal) = self.common, self._files.usable(run)
+        if (replaced := self.everyones.replaced) and run.user in self._files.token_holders:
+            refusal = REPLACED.format(min(replaced))
         if line := self.line_at(process) if run.sets_up else None:
             return line.base_context(code, line.settled, refusal)
         line, everyones = self.present_line(run.user), self.everyones
