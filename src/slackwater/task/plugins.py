@@ -444,7 +444,10 @@ class Plugins:
 
 
 def _state_of(applied: _Applied) -> list[Any]:
-    return rows.with_members([*_own_attributes(applied).values(), *vars(applied.worker).values()])
+    """Without the worker's own name, which a set-up may keep as it is."""
+    own = vars(Worker())
+    added = (value for name, value in vars(applied.worker).items() if name not in own)
+    return rows.with_members([*_own_attributes(applied).values(), *added])
 
 
 def _is_name(value: Any, parts: list[str]) -> bool:
