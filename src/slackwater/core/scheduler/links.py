@@ -15,7 +15,7 @@ from slackwater.core.scheduler.naming.names import SUSPENDED, Names
 from slackwater.core.scheduler.naming.plugins import left_behind
 from slackwater.core.scheduler.recovering import culprits
 from slackwater.core.scheduler.serving.clients import Clients
-from slackwater.core.state.records import Session, Worker, prefetch
+from slackwater.core.state.records import Session, Worker
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Message, Rejected
 from slackwater.protocol.store import UseStore
@@ -76,8 +76,6 @@ class Links:
         self._queued: dict[Link, None] = {}  # behind that one
 
     def workers_spoke(self, spoke: list[tuple[Link, list[workers.FromWorker]]]) -> None:
-        find, done = self._cluster.tasks.get, workers.Done
-        prefetch([find(it.key) for _, messages in spoke for it in messages if type(it) is done])
         for link, messages in spoke:
             if (worker := self.workers.get(link)) is None:
                 self._newcomer_spoke(link, messages)

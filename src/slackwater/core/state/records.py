@@ -249,11 +249,6 @@ def make_task(
 def further_result(key: int, task: Task, /) -> Result: ...
 
 
-@native
-def prefetch(tasks: list[Task | None], /) -> None:
-    """Has the processor load these and their inputs together, as they have long left its cache."""
-
-
 @dataclass(slots=True, eq=False, repr=False)
 class Exchange:
     """The results of a task that runs in no slot: the i-th is `sections[i]` of every input."""

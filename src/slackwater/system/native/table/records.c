@@ -67,25 +67,6 @@ static Any make_task(Any module, Any args) {
     return new_task(key, text, group, batch, deps, text_of(payload), NULL, options);
 }
 
-static void fetch(const void *record, int lines) {
-    while (record && lines--) __builtin_prefetch((void *)((uintptr_t)record + 64 * lines));
-}
-
-/* The second pass reads what the first has asked for, so that the misses of each overlap. */
-static Any prefetch(Any module, Any tasks) {
-    if (type_of(tasks) != &PyList_Type) return wrong_type("a list");
-    ssize_t count = length(tasks);
-    for (ssize_t at = 0; at < count; at++) fetch((Any)((uintptr_t)PyList_GetItem(tasks, at) - sizeof(Result)), 6);
-    for (ssize_t at = 0; at < count; at++) {
-        Task *task = PyList_GetItem(tasks, at);
-        if (type_of(task) != task_type) continue;
-        fetch(task->group, 3), fetch(task->batch, 2), fetch(task->pattern, 6), fetch(task->worker, 8);
-        fetch(task->result->dependents, 2), fetch(task->result->waiters, 4);
-        for (int each = 0; each < MIN(task->degree, 8); each++) fetch(task->deps[each], 4);
-    }
-    return new_reference(None);
-}
-
 static Any further_result(Any module, Any args) {
     long long key;
     Task *task;
@@ -323,9 +304,7 @@ static MethodDef result_methods[] = {
     METHOD(add_holder, METH_FASTCALL), METHOD(remove_holder, METH_O),        METHOD(add_waiter, METH_O),
     METHOD(take_waiters, METH_NOARGS), METHOD(take_dependents, METH_NOARGS), {0},
 };
-static MethodDef functions[] = {
-    METHOD(prefetch, METH_O), METHOD(make_task, METH_VARARGS), METHOD(further_result, METH_VARARGS), {0},
-};
+static MethodDef functions[] = {METHOD(make_task, METH_VARARGS), METHOD(further_result, METH_VARARGS), {0}};
 
 int define_records(Any table) {
     TypeSlot task[] = {{TP_DEALLOC, free_task},    {TP_MEMBERS, task_fields}, {TP_GETSET, task_attributes},
