@@ -31,7 +31,8 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [scheduler-shape](scheduler-shape.md) | Its records and events, for 20,000 tasks a second | One record for each fused chain |
 | [scheduler-stalls](scheduler-stalls.md) | Keeping each turn of its loop short | Keeping every socket in one process, by [link-processes](link-processes.md) |
 | [link-processes](link-processes.md) | 2,000 workers' links, failing over at the peak, and congestion | |
-| [task-table](task-table.md) | Tasks and their transitions in a native table | |
+| [task-table](task-table.md) | Tasks and their transitions in a native table | The steps, by [steps-in-python](steps-in-python.md) |
+| [steps-in-python](steps-in-python.md) | Returning the scheduler's and worker's steps to Python, and what that cost | |
 | [scheduler-goals](scheduler-goals.md) | The scheduler's goals, and what limits each | |
 | [lingering-reports](lingering-reports.md) | A scheduler for 2,000 workers and 600 users | |
 | [shelved-results](shelved-results.md) | Kept results that stay only in the journal | |
@@ -79,6 +80,8 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [moving-bytes](moving-bytes.md) | Bringing an exchange near its links' rate | Where a second hop regroups, and how large a group is, by [sites](sites.md) |
 | [sites](sites.md) | Two hops at any width, where a lost machine costs about its share | |
 | [skew](skew.md) | Joining a heavy key in slices, and hashing a lookup table once | |
+| [wide-surveys](wide-surveys.md) | Surveying 300,000 sources in parts, and joining two types at once | |
+| [outliving-machines](outliving-machines.md) | Shuffles that go on while machines keep vanishing | |
 
 ## Task processes
 
@@ -88,6 +91,7 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [child-processes](child-processes.md) | The first way of holding a task's children to the cap | All, by [waiting-for-memory](waiting-for-memory.md) and [guard](guard.md) |
 | [waiting-for-memory](waiting-for-memory.md) | The gate, at which a task waits for memory | [guard](guard.md) now stands behind it, and [process-tree](process-tree.md) limits each wait |
 | [guard](guard.md) | Holding tasks to the cap from outside | |
+| [counting-page-faults](counting-page-faults.md) | Checking memory that no call announces, by page faults | |
 | [forking-parent](forking-parent.md) | Set-up that runs once a worker | Who sees it, by [process-tree](process-tree.md); reseeding, by [hot-values](hot-values.md) |
 | [set-up-scopes](set-up-scopes.md) | Pairing set-up with teardown, and keeping users' set-up apart | |
 | [process-tree](process-tree.md) | One tree of processes, and one way to start a task again | |
@@ -115,9 +119,12 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [held-results](held-results.md) | Never undoing a result that a user holds | |
 | [run-records](run-records.md) | A number and one record for each run | |
 | [seeing-effects](seeing-effects.md) | Seeing that a run wrote something | |
+| [saving-large-results](saving-large-results.md) | Saving a marked result of any size, within an allowance | |
+| [replays](replays.md) | A second run replays without writing | |
 | [truces](truces.md) | Leases that outlast the scheduler | |
 | [stopping](stopping.md) | Stopping a run so that it commits nothing | |
 | [writers](writers.md) | Whole files, each row once, and marks on tasks | |
+| [write-intents](write-intents.md) | Stopping a lost writer's next run before it applies an update twice | |
 | [using-the-notice](using-the-notice.md) | A stopping worker waits for a replacement | |
 
 ## Faults, state and security
@@ -132,6 +139,7 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [saving-a-loop](saving-a-loop.md) | Saving a result in place of its lineage | |
 | [standby](standby.md) | A scheduler that outlives its machine | |
 | [waiting-for-an-operator](waiting-for-an-operator.md) | When no rule can tell an old state from the latest | |
+| [backups](backups.md) | Backups without a pause | |
 | [requests-that-crash](requests-that-crash.md) | Refusing a request that keeps ending the scheduler | |
 | [locks](locks.md) | Locks and queues that survive faults | Its speeds are from before a `get` was confirmed |
 | [tokens](tokens.md) | A token for each user | |
@@ -157,6 +165,7 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [fleet-night](fleet-night.md) | Simulating a night of 2,000 workers and 40 TB | |
 | [fault-harness](fault-harness.md) | Judging real processes under faults | |
 | [simulated-world](simulated-world.md) | Folders, clears and appends in the simulator | |
+| [second-runs-property](second-runs-property.md) | One property of second runs, on random programs and in the simulator | |
 | [night-under-faults](night-under-faults.md) | The nightly job on 200 nodes while workers and the scheduler fail | |
 | [promises-checked](promises-checked.md) | Checking the promises of 0.5 from outside | |
 | [night-by-phase](night-by-phase.md) | Where the night's cores go on one machine | |
