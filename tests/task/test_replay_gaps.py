@@ -1,10 +1,9 @@
-"""Replays that should give their first run's value, and do not yet."""
+"""A replay's programs find its stand-ins, however they ask for them."""
 
 import subprocess
 import tempfile
 from pathlib import Path
 
-import pytest
 from task.second_runs import second_run
 
 from slackwater.protocol.base import Fence
@@ -17,8 +16,5 @@ def sort_in_place():
         return path.read_text(), said
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/replay-differs-for-sort-in-place.md"
-)
 def test_it_may_sort_its_own_scratch_file_in_place():
     assert second_run(sort_in_place, Fence.REPLAY, int) == sort_in_place()

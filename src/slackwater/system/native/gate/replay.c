@@ -125,6 +125,7 @@ EXPORT int slackwater_discard_writes(int file) {
 
 LOOKS(int, access, AT_FDCWD, (const char *path, int mode), path, mode)
 LOOKS(int, eaccess, AT_FDCWD, (const char *path, int mode), path, mode)
+LOOKS(int, euidaccess, AT_FDCWD, (const char *path, int mode), path, mode)
 LOOKS(int, faccessat, folder, (int folder, const char *path, int mode, int flags), folder, path, mode, flags)
 LOOKS(int, chdir, AT_FDCWD, (const char *path), path)
 LOOKS(DIR *, opendir, AT_FDCWD, (const char *path), path)
