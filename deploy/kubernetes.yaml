@@ -56,7 +56,8 @@ spec:
   template:
     metadata: { labels: { app: slackwater-worker } }
     spec:
-      terminationGracePeriodSeconds: 90 # SIGTERM drains a worker
+      # SIGTERM drains a worker, which exits once its tasks have ended. Allow for your longest.
+      terminationGracePeriodSeconds: 3600
       # Slackwater takes each pod for a machine, so copies meant to be apart need pods apart.
       topologySpreadConstraints:
         - maxSkew: 1
@@ -66,7 +67,7 @@ spec:
       containers:
         - name: worker
           image: your-image
-          command: [slackwater, worker, "tcp://slackwater:8786", --slots=4, --spill-dir=/spill, --spill-limit=90GiB]
+          command: [slackwater, worker, "tcp://slackwater:8786", --slots=4, --resources=scripts=0, --spill-dir=/spill, --spill-limit=90GiB]
           env:
             - { name: SLACKWATER_TOKEN, valueFrom: { secretKeyRef: { name: slackwater, key: token } } }
             - { name: SLACKWATER_HOST, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
@@ -78,3 +79,52 @@ spec:
   volumeClaimTemplates:
     - metadata: { name: spill }
       spec: { accessModes: [ReadWriteOnce], resources: { requests: { storage: 100Gi } } }
+---
+# Only these workers run submitted scripts. Keep them off spot machines, and don't autoscale them.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: { name: slackwater-scripts }
+spec:
+  serviceName: slackwater-scripts
+  podManagementPolicy: Parallel
+  replicas: 2 # so that one takes new scripts while the other is replaced
+  selector: { matchLabels: { app: slackwater-scripts } }
+  template:
+    metadata: { labels: { app: slackwater-scripts } }
+    spec:
+      terminationGracePeriodSeconds: 43200 # allow for your longest script
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: kubernetes.io/hostname
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector: { matchLabels: { app: slackwater-scripts } }
+      containers:
+        - name: worker
+          image: your-image
+          command: [slackwater, worker, "tcp://slackwater:8786", --slots=1, --spill-dir=/spill, --spill-limit=90GiB]
+          env:
+            - { name: SLACKWATER_TOKEN, valueFrom: { secretKeyRef: { name: slackwater, key: token } } }
+            - { name: SLACKWATER_HOST, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: SLACKWATER_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+          resources:
+            requests: { cpu: "2", memory: 16Gi }
+            limits: { memory: 16Gi }
+          volumeMounts: [{ name: spill, mountPath: /spill }]
+  volumeClaimTemplates:
+    - metadata: { name: spill }
+      spec: { accessModes: [ReadWriteOnce], resources: { requests: { storage: 100Gi } } }
+---
+# A drain of nodes leaves workers that can take the others' results, and one that can take scripts.
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: { name: slackwater-workers }
+spec:
+  maxUnavailable: 25%
+  selector: { matchLabels: { app: slackwater-worker } }
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: { name: slackwater-scripts }
+spec:
+  maxUnavailable: 1
+  selector: { matchLabels: { app: slackwater-scripts } }

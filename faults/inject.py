@@ -127,7 +127,7 @@ class Injector:
         started = fault.victim in self._network.addresses  # until then it has no handler
         process.may_exit = True
         process.child.terminate()
-        status = await process.exit_status(WorkerSettings().drain_timeout + 5)
+        status = await process.exit_status(WorkerSettings().handover_timeout + 5)
         if status is None or (started and status):
             self._record.violate("drain", f"{fault.victim}'s exit status is {status}")
         await self.kill(fault)

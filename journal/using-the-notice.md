@@ -20,3 +20,22 @@ results to its folder after 5 s, so a harder signal later on loses nothing more.
 
 A successor that is started in the same spill folder waits for its predecessor's file, so at first each
 waited for the other. It now leaves a note beside that file, which counts as SIGUSR1.
+
+## It waits for its tasks
+
+`drain_timeout` was 60 s for tasks too. So every rolling update killed the night's script, a fleet
+that shrank failed a `once` task of 80 s, and a plain task of 75 s took 148 s.
+
+| Option | Outcome |
+|---|---|
+| A larger default | The last worker would wait as long for an heir that is not coming |
+| Wait only for scripts and `once` tasks | Throws a long plain task away, though whoever sent the signal has a deadline of its own |
+| A second setting for tasks | A given `drain_timeout`, as under Slurm, would no longer limit the stop |
+| **No default. The 60 s count from the last task's end, unless one is given** | Chosen |
+
+Results still leave at once, and what is left is written out after 30 s, so a SIGKILL in the wait
+costs only the running tasks. SIGUSR1 keeps its limit, as `LocalCluster.scale` blocks on it. A
+successor's note does not bring that limit, or a prompt restart would kill the script.
+
+The cost: on a spot machine, a task that can't finish starts again when the machine goes, which may
+be a minute later than before. A task that hangs keeps its worker until the next signal.

@@ -1,5 +1,6 @@
 """A worker's end, and what the next one in its folder finds."""
 
+import pytest
 from msgspec.structs import replace
 
 from slackwater.config.limits import MIB
@@ -61,6 +62,44 @@ def test_it_says_which_tasks_it_kills_at_drain_timeout():
     node.wait(60)
     assert [each.killed for each in node.take(effects.Exit)] == [1]
     assert [each.key for each in node.take(Output)] == [1]
+
+
+@pytest.mark.parametrize("then", [events.Signal.TERMINATED, events.Signal.REPLACED])
+def test_sigterm_waits_for_a_long_task_and_saves_results_meanwhile(then):
+    node = Busy(slots=1)
+    copy = node.acquire(MIB)
+    node.run(1)
+    node.tell(events.Signal.TERMINATED, then)
+    node.wait(31)
+    node.finish_writes()
+    assert copy.disk >= 0
+    node.wait(200)
+    assert not node.take(effects.Exit)
+    node.finishes(0)
+    node.wait(50)  # for its result to be taken
+    assert not node.take(effects.Exit)
+    node.wait(11)
+    node.finish_writes()
+    assert node.take(effects.Exit)[0].killed == 0
+
+
+def test_sigusr1_ends_the_wait_for_a_task():
+    node = Busy(slots=1)
+    node.run(1)
+    node.tell(events.Signal.TERMINATED)
+    node.wait(100)
+    node.tell(events.Signal.DISMISSED)
+    node.wait(61)
+    assert node.take(effects.Exit)[0].killed == 1
+
+
+def test_it_does_not_wait_for_a_task_that_nobody_wants():
+    node = Busy(slots=1)
+    node.run(1)
+    node.tell(events.Signal.TERMINATED)
+    node.machine.assigned[1].abandoned = True
+    node.wait(61)
+    assert node.take(effects.Exit)
 
 
 def test_it_says_once_that_nobody_takes_its_results():

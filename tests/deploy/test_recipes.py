@@ -9,6 +9,11 @@ from slackwater.cli import FAILED, main, servers
 RECIPES = Path(__file__).parents[2] / "deploy"
 
 
+def of_kind(kind):
+    objects = yaml.safe_load_all((RECIPES / "kubernetes.yaml").read_text())
+    return [each for each in objects if each["kind"] == kind]
+
+
 def test_systemd_starts_the_scheduler_again_after_any_exit():
     lines = (RECIPES / "systemd" / "slackwater-scheduler.service").read_text().splitlines()
     assert {"Restart=always", "StartLimitIntervalSec=0"} <= set(lines)
@@ -16,13 +21,21 @@ def test_systemd_starts_the_scheduler_again_after_any_exit():
 
 
 def test_on_kubernetes_the_scheduler_is_watched_and_each_folder_outlasts_its_pod():
-    _, scheduler, workers = yaml.safe_load_all((RECIPES / "kubernetes.yaml").read_text())
-    for each in (scheduler["spec"], workers["spec"]):
+    scheduler, workers, scripts = of_kind("StatefulSet")
+    for each in (scheduler["spec"], workers["spec"], scripts["spec"]):
         (container,) = each["template"]["spec"]["containers"]
         claims = [claim["metadata"]["name"] for claim in each["volumeClaimTemplates"]]
         assert [mount["name"] for mount in container["volumeMounts"]] == claims
         assert container["resources"]["requests"]
     assert "livenessProbe" in scheduler["spec"]["template"]["spec"]["containers"][0]
+
+
+def test_on_kubernetes_each_pool_has_a_budget_and_only_one_runs_scripts():
+    pools = [each["spec"] for each in of_kind("StatefulSet")[1:]]
+    budgets = [each["spec"]["selector"] for each in of_kind("PodDisruptionBudget")]
+    assert budgets == [each["selector"] for each in pools]
+    commands = [each["template"]["spec"]["containers"][0]["command"] for each in pools]
+    assert ["--resources=scripts=0" in each for each in commands] == [True, False]
 
 
 def test_a_server_that_ends_with_a_broken_pipe_has_failed(monkeypatch):

@@ -111,7 +111,7 @@ def nodes(options: argparse.Namespace) -> None:
             time.sleep(POLL_SECONDS)
             supervisor.check()
             supervisor.reap_orphans()
-        _await_exits(supervisor, terminated, time.monotonic() + settings.drain_timeout)
+        _await_exits(supervisor, terminated, time.monotonic() + settings.handover_timeout)
     if supervisor.any_left_results:
         raise SystemExit(RESULTS_LEFT)
 

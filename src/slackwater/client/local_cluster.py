@@ -198,7 +198,7 @@ class LocalCluster:
         self._wait_until(
             lambda: set(surplus).isdisjoint(self._supervisor.names()),
             "workers to drain",
-            self.worker_settings.drain_timeout + nodes.EXIT_SECONDS,
+            self.worker_settings.handover_timeout + nodes.EXIT_SECONDS,
         )
         self._wait_to_join(self._grow(max(n - len(present), 0)))
 

@@ -11,6 +11,7 @@ from typing import Any
 from slackwater.config.limits import GIB, HEARTBEAT_SECONDS, MIB, MIN_MEMORY_LIMIT
 
 NETWORKS_VARIABLE = "SLACKWATER_TRUSTED_NETWORKS"  # tells a sidecar its scheduler's
+HANDOVER_SECONDS = 60.0
 
 
 class SettingError(ValueError):
@@ -29,7 +30,7 @@ def _require(settings: object, name: str, holds: bool, rule: str) -> None:
 def _check_numbers(settings: SchedulerSettings | WorkerSettings) -> None:
     for setting in fields(settings):
         name, value = setting.name, getattr(settings, setting.name)
-        if not isinstance(value, str):
+        if not (isinstance(value, str) or value == setting.default):
             _require(settings, name, 0 <= value < math.inf, "a finite number of 0 or more")
         if name in ("port", "dashboard_port"):
             _require(settings, name, value <= 65535, "at most 65535")
@@ -136,7 +137,9 @@ class WorkerSettings:
     spill_at: float = _setting(0.88, "share of usable memory past which results are spilled")
     pause_at: float = _setting(0.95, "share of usable memory past which a worker pauses")
     compress: str = _setting("", "has no effect: results are packed whenever that pays")
-    drain_timeout: float = _setting(60.0, "most seconds to spend draining after SIGTERM")
+    drain_timeout: float = _setting(
+        math.inf, "most seconds to drain after SIGTERM; inf is until tasks end, and then 60 s"
+    )
     # With a timeout, a worker whose scheduler has gone frees its machine. It is off since a worker
     # that waits keeps its results through any outage. Turn it on under a batch system, where an
     # idle allocation costs. See journal/other-peoples-libraries.md.
@@ -162,6 +165,11 @@ class WorkerSettings:
         check_environment_name(self.environment)
         valid = all(0 <= amount < math.inf for amount in self.resource_amounts.values())
         _require(self, "resources", valid, "names with amounts, as in 'GPU=2 MEM=1e9'")
+
+    @property
+    def handover_timeout(self) -> float:
+        """For how long a stopping worker waits for anything but its running tasks."""
+        return self.drain_timeout if self.drain_timeout < math.inf else HANDOVER_SECONDS
 
     @property
     def resource_amounts(self) -> dict[str, float]:

@@ -97,7 +97,7 @@ class SpillFile:
             raise StartError(f"the spill folder {place} can't be written: {error}") from None
         self.rate = Rate()
         self.hangs, self.write_hangs = Hangs(), Hangs()
-        self._patience, self._cap = settings.drain_timeout, settings.memory_limit
+        self._patience, self._cap = settings.handover_timeout, settings.memory_limit
         self._arena = arena
         self._inherited = 0  # the length of the file that an earlier worker left
         threads = writer_count(settings.slots)

@@ -238,6 +238,8 @@ class Worker:
 
     def _terminate(self, how: events.Signal) -> None:
         self._spill.catalogue.note_leaving()
+        if tasks := len(self._machine.assigned):
+            log.info("stopping, but first finishing up to %d tasks; SIGINT stops at once", tasks)
         self._act_on(how)
 
     def _exit(self, order: effects.Exit) -> None:
@@ -365,7 +367,7 @@ class Worker:
             spill.catalogue.recorders = self._machine.recorders
             spill.catalogue.flush()
             if self._machine.health.draining and take_successors_note(spill.path):
-                self._report(events.Signal.DISMISSED)
+                self._report(events.Signal.REPLACED)
             if spill.hangs.tick(pause):
                 self._report(events.Signal.READS_HUNG)
             if spill.write_hangs.tick(pause) or spill.is_probing:

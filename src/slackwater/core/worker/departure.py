@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable, Sized
 from math import inf
 
 from slackwater.config.limits import GIB, MIB
+from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker.disk import AT_LIMIT
 from slackwater.core.worker.effects import Busy, Copy, Exit, Stranded
 from slackwater.core.worker.store import Store
@@ -22,12 +24,16 @@ class Departure:
 
     A worker that later starts in the same folder offers what was written. The deadline ends the
     wait for tasks, for the scheduler and for a disk that refuses writes, but not the writing.
+    While it `awaits_tasks`, a running task puts the deadline off, but not the writing either.
     """
 
-    def __init__(self, store: Store, timeout: float) -> None:
-        self.deadline = inf  # until it has begun
-        self._store = store
-        self._timeout = timeout
+    def __init__(
+        self, store: Store, settings: WorkerSettings, running: Callable[[], Sized]
+    ) -> None:
+        self.deadline = self._halfway = inf  # until it has begun
+        self.awaits_tasks = settings.drain_timeout == inf
+        self._store, self._running = store, running
+        self._timeout = settings.handover_timeout
         self._released = False  # the scheduler will take no more
         self._is_overdue = self._has_warned = False
         self._is_at_risk = False  # see Stop
@@ -43,11 +49,14 @@ class Departure:
         self._is_at_risk |= is_at_risk
         self._released |= released
         self.deadline = min(self.deadline, self._store.now + self._timeout)
+        self._halfway = min(self._halfway, self._store.now + self._timeout / 2)
         self._listed_at = -inf
 
     def advance(self, has_tasks: bool) -> bool:
         """True once the worker may exit."""
         store = self._store
+        if self.awaits_tasks and not self._released and self._running():
+            self.deadline = store.now + self._timeout
         if not self._released and store.now >= self.deadline:
             self._is_overdue = True
             self.begin(released=True)
@@ -60,7 +69,7 @@ class Departure:
             self._has_warned = True
             if held := sum(map(self._is_wanted, store.copies.values())):
                 store.effects.append(Stranded(held, self.deadline - store.now))
-        doubt_begins = min(self.deadline - self._timeout / 2, self._stalled_since + STALLED_SECONDS)
+        doubt_begins = min(self._halfway, self._stalled_since + STALLED_SECONDS)
         in_doubt = not store.connected or store.now > doubt_begins
         is_saved = (self._released or in_doubt) and self._save()
         is_hung = self._is_disk_hung()

@@ -138,11 +138,14 @@ class Endings:
         else:
             self._queueing.put_first(task)
 
+    def running(self) -> list[Task]:
+        """The tasks whose work would be lost with the worker."""
+        running = dict.fromkeys(slot.task for slot in self._slots.everyone)
+        return [task for task in running if task and not (task.abandoned or task.run.sets_up)]
+
     def announce_exit(self) -> int:
         """Warns the users of the running tasks, which end with the worker. Returns how many."""
-        running = dict.fromkeys(slot.task for slot in self._slots.everyone)
-        killed = [task for task in running if task and not (task.abandoned or task.run.sets_up)]
-        for task in killed:
+        for task in (killed := self.running()):
             self._warn(task, "may start again, because its worker's drain_timeout had passed")
         return len(killed)
 

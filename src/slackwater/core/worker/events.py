@@ -38,7 +38,8 @@ class Signal(Enum):
     DISCONNECTED = auto()  # the link to the scheduler has broken
     SUSPENDED = auto()  # the machine has been, and its clock missed that time
     TERMINATED = auto()  # SIGTERM: hand over the results, and then exit
-    DISMISSED = auto()  # SIGUSR1: the same, but no replacement is coming
+    DISMISSED = auto()  # SIGUSR1: the same, but no replacement is coming, and tasks may be killed
+    REPLACED = auto()  # its successor waits for its spill file, so can't join before it has gone
     TICK = auto()  # about ten times a second
     READS_HUNG = auto()  # at each tick, while reads of the disk have been waiting for too long
     WRITES_HUNG = auto()

@@ -97,7 +97,7 @@ class WorkerMachine:
         self._warming = Warming(self.ledger, store.disk)
         self._timesheet = Timesheet(slots, self.admission, store, self.health)
         self._enrolment = Enrolment(settings, store, tasks, slots.files)
-        self._departure = Departure(store, settings.drain_timeout)
+        self._departure = Departure(store, settings, tasks.endings.running)
         self._connecting: events.Connected | None = None
         self._heartbeat = heartbeat
         self._reported_at = 0.0
@@ -314,7 +314,11 @@ class WorkerMachine:
             case events.Signal.TERMINATED | events.Signal.DISMISSED:
                 self.health.draining = True
                 self.health.dismissed |= event is events.Signal.DISMISSED
+                self._departure.awaits_tasks &= event is events.Signal.TERMINATED
                 self._departure.begin(released=False)
+                self._report_health()
+            case events.Signal.REPLACED:
+                self.health.dismissed = True
                 self._report_health()
             case events.Found():
                 self._vouching.unchecked = self._enrolment.restore(event)
