@@ -10,6 +10,16 @@ spec:
     - { name: scheduler, port: 8786 }
     - { name: dashboard, port: 8787 }
 ---
+# A second way to the scheduler, for a worker whose node is late to learn the first one's new route.
+apiVersion: v1
+kind: Service
+metadata: { name: slackwater-direct }
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: { app: slackwater-scheduler }
+  ports: [{ name: scheduler, port: 8786 }]
+---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: { name: slackwater-scheduler }
@@ -23,7 +33,7 @@ spec:
       containers:
         - name: scheduler
           image: your-image
-          command: [slackwater, scheduler, --host=0.0.0.0, --dashboard-port=8787, --state-dir=/state/slackwater]
+          command: [slackwater, scheduler, --host=0.0.0.0, --contact-address=slackwater-direct, --dashboard-port=8787, --state-dir=/state/slackwater]
           env:
             - { name: SLACKWATER_TOKEN, valueFrom: { secretKeyRef: { name: slackwater, key: token } } }
           readinessProbe:

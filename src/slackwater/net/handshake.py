@@ -52,6 +52,7 @@ class Purpose(IntEnum):
     VACANCY = 7  # asks a scheduler why it waits for an operator, or ends that wait
     PACKAGE = 8  # asks the scheduler who has one, or a worker for its bytes
     BACKUP = 9
+    FOLDER = 10  # asks a scheduler for its state folder's number
 
 
 class Verdict(IntEnum):

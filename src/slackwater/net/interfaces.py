@@ -35,6 +35,14 @@ def reachable_name(host: str) -> str:
     return os.uname().nodename if host in ("0.0.0.0", "::") else host
 
 
+def direct_host(host: str) -> str:
+    """Where other machines reach a server that listens on `host`, or "" if they can't."""
+    host = outward_host("127.0.0.1") if host in ("0.0.0.0", "::") else host
+    with contextlib.suppress(ValueError):
+        return "" if ipaddress.ip_address(host).is_loopback else host
+    return "" if host == "localhost" else host
+
+
 def outward_host(local_host: str) -> str:
     """For a server on every address, whose link to the scheduler comes from `local_host`."""
     if not ipaddress.ip_address(local_host).is_loopback:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 
 from slackwater.config.limits import STALL_SECONDS
 from slackwater.net.addresses import format_address, parse_address
@@ -27,6 +27,10 @@ __all__ = [
 POOL_IDLE_SECONDS = 5.0
 
 
+async def _dial(host: str, port: int) -> Channel:
+    return (await asyncio.get_running_loop().create_connection(Channel, host, port))[1]
+
+
 async def connect(
     address: str,
     token: str,
@@ -36,16 +40,17 @@ async def connect(
     force_tls: bool = False,
     patience: float = 0.0,
     as_worker: bool = False,
+    dial: Callable[[str, int], Awaitable[Channel]] = _dial,
 ) -> Channel:
     """Makes one attempt. `force_tls` encrypts even a link that stays on this machine.
 
     `patience` is added to the timeout once the other machine's kernel has answered.
     """
     host, port = parse_address(address)
-    deadline = (loop := asyncio.get_running_loop()).time() + timeout
+    deadline = asyncio.get_running_loop().time() + timeout
     try:
         async with asyncio.timeout_at(deadline) as limit:
-            _, channel = await loop.create_connection(Channel, host, port)
+            channel = await dial(host, port)
             limit.reschedule(deadline + patience)
             try:
                 await introduce(channel, address, token, purpose, force_tls, as_worker)

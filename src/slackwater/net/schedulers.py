@@ -17,14 +17,19 @@ from slackwater.net import scheduler_file
 from slackwater.net.addresses import normal_addresses
 from slackwater.net.channel import Channel
 from slackwater.net.links import Purpose, WrongToken, WrongVersion, connect
+from slackwater.net.lookups import Lookups
 
 SUSPECT_SECONDS = 2.5  # of silence from a leader, after which the others are tried
 PROBE_SECONDS = 0.25
 CROWD_SECONDS = 10.0  # more for a handshake with a new leader, which everyone calls at once
 FILE_SECONDS = 1.0  # for which a try waits for the scheduler file
 MOST_LEARNT = 8
+HEAD_START_SECONDS = 0.05  # of the other addresses, over a scheduler's direct one
+# A look-up is reused for this share of the wait so far. At most, it must be well within the 1.5 s
+# for which a restarted scheduler waits for the next worker, as the name may have moved.
+LOOKUP_SHARE, MOST_LOOKUP_AGE = 0.1, 1.1
 
-_NAME = Decoder(str)
+_NAME, _FOLDER = Decoder(str), Decoder(int)
 
 
 class NoScheduler(TimeoutError):
@@ -44,6 +49,12 @@ async def giving_up_after(death_timeout: float) -> AsyncIterator[None]:
         raise NoScheduler(death_timeout) from None
 
 
+async def _check_folder(channel: Channel, folder: int, timeout: float) -> None:
+    with contextlib.closing(channel):
+        if await asyncio.wait_for(channel.receive(_FOLDER), timeout) != folder:
+            raise ConnectionRefusedError(f"{channel.address} is now another cluster's scheduler")
+
+
 class Schedulers:
     """Only the leader listens. It names its standbys, so one that is added later is found too."""
 
@@ -58,11 +69,20 @@ class Schedulers:
         self._name = ""  # what the leader calls itself, which may not be how it was reached
         self._found: Channel | None = None  # to a new leader, which is spared a second handshake
         self._watching: asyncio.Task[None] | None = None
+        self._lookups = Lookups()
+        self._missed_since: float | None = None
+        self.direct: tuple[str, int] | None = None  # as in the last leader's Ping
         self.leader = self._given[0]  # the one that was last reached
 
     @property
     def addresses(self) -> list[str]:
         return list(dict.fromkeys(self._given + self._learnt))
+
+    @property
+    def waited(self) -> float:
+        """Seconds since `connect` began to fail."""
+        since = self._missed_since
+        return 0.0 if since is None else asyncio.get_running_loop().time() - since
 
     def learn(self, named: list[str] | None) -> None:
         """Takes what a Ping says: the leader, and then its standbys."""
@@ -74,10 +94,16 @@ class Schedulers:
         """Tries for a control link, which is aborted if it falls silent and another one leads."""
         channel, self._found = self._found, None
         if channel is None or channel.closed:
+            if self._missed_since is None:
+                self._missed_since = asyncio.get_running_loop().time()
             if self._file:
                 await self._look_at_file()
-            channel = await self.first_to_answer(self.addresses, token, Purpose.CONTROL, timeout)
-        self.leader, self._name = channel.address, ""
+            channel = await self.first_to_answer(
+                self.addresses, token, Purpose.CONTROL, timeout, self.direct
+            )
+        self.leader, self._name, self._missed_since = channel.address, "", None
+        if self.direct and self.direct[0] != self.leader:
+            self.direct = None  # this may be another scheduler, which will name its own
         if self._watching is not None:
             self._watching.cancel()
         self._watching = asyncio.create_task(self._watch_for_new_leader(channel, token))
@@ -100,21 +126,45 @@ class Schedulers:
         outcome.set_result(named)
 
     async def first_to_answer(
-        self, addresses: list[str], token: str, purpose: Purpose, timeout: float
+        self,
+        addresses: list[str],
+        token: str,
+        purpose: Purpose,
+        timeout: float,
+        direct: tuple[str, int] | None = None,
     ) -> Channel:
-        """One that refuses is called again for as long as any other is silent, as a dead one is."""
+        """One that refuses is called again for as long as any other is silent, as a dead one is.
+
+        The `direct` address is called only while no other is in a handshake, which spares a
+        scheduler that everyone calls at once. It counts only if the same state folder is there.
+        """
         winner: asyncio.Future[Channel] = asyncio.get_running_loop().create_future()
-        unanswered = set(addresses)
+        folders = dict([direct]) if direct and direct[0] not in addresses else {}
+        addresses = [*addresses, *folders]
+        unanswered, in_handshake = set(addresses), set[str]()
 
         async def call(address: str) -> None:
+            async def dial(host: str, port: int) -> Channel:
+                max_age = min(LOOKUP_SHARE * self.waited, MOST_LOOKUP_AGE)
+                channel = await self._lookups.dial(host, port, max_age)
+                in_handshake.add(address)
+                return channel
+
             while not winner.done():
                 try:
+                    if address in folders:
+                        await asyncio.sleep(HEAD_START_SECONDS)
+                        if in_handshake:
+                            continue
+                        asked = await connect(address, token, Purpose.FOLDER, timeout, dial=dial)
+                        await _check_folder(asked, folders[address], timeout)
                     patience = CROWD_SECONDS if purpose is Purpose.PROBE else 0.0
                     channel = await self._connect(
-                        address, token, purpose, timeout, patience=patience
+                        address, token, purpose, timeout, patience=patience, dial=dial
                     )
                 except OSError as error:
                     unanswered.discard(address)
+                    in_handshake.discard(address)
                     # Another cluster may have taken over an address that was only learnt.
                     final = isinstance(error, WrongToken | WrongVersion)
                     if final and address not in self._given:

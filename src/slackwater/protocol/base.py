@@ -118,6 +118,8 @@ class Ping(Message):
     """
 
     schedulers: list[str] | None = None  # the leader's address and its standbys', once they change
+    # To workers, from a scheduler with no standbys: its own address, and its state folder's number.
+    direct: tuple[str, int] | None = None
 
 
 class Rejected(Message):

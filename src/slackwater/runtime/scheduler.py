@@ -27,7 +27,7 @@ from slackwater.core.scheduler.machine import TICK_SECONDS, SchedulerMachine
 from slackwater.net.addresses import contact_of
 from slackwater.net.certificate import make_certificate
 from slackwater.net.channel import Channel
-from slackwater.net.interfaces import reachable_name
+from slackwater.net.interfaces import direct_host, reachable_name
 from slackwater.net.links import Purpose
 from slackwater.observe.access import dashboard_key
 from slackwater.observe.server import serve_dashboard
@@ -161,6 +161,9 @@ class Scheduler:
             listener.use_certificate(certificate)
             contact = contact_of(settings.contact_address, reachable_name(host), listener.port)
             pages.name_scheduler(contact)
+            if not self._leading and (own := settings.contact_address or direct_host(host)):
+                direct = contact_of(settings.contact_address, own, listener.port)
+                self._workers.announce(Ping(direct=(direct, self._folder)))
             self._workers.setup = Setup(self._token, certificate, listener.port, self._name, 0)
             listener.divert = self._workers.divert
             self._errands.start(
@@ -189,6 +192,11 @@ class Scheduler:
     def _name(self) -> str:
         return self._leading.address if self._leading else ""
 
+    @property
+    def _folder(self) -> int:
+        """Its first scheduler's instance, which no other cluster's state folder has."""
+        return self._machine.durable.folder.stamps.starts[0][0]
+
     def _ask(self, verb: str, arguments: dict[str, Any]) -> Any:
         return self._handle(events.Inspect(verb, arguments))
 
@@ -200,6 +208,8 @@ class Scheduler:
                 return None if channel.ticket else await self._relay.packages.serve(channel)
             if purpose is Purpose.VACANCY:  # this one leads, and waits for no operator
                 return
+            if purpose is Purpose.FOLDER:
+                return channel.send(self._folder)
             if purpose is Purpose.PROBE:  # and then it may go on as a control link
                 channel.send(self._name)
             if purpose is Purpose.SIDECAR:

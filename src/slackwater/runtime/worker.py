@@ -65,7 +65,8 @@ log = logging.getLogger(__name__)
 TICK_SECONDS = 0.1
 SILENT_TICKS = 150  # from the scheduler, before the link is given up for a new one
 CONNECT_SECONDS = 15.0
-RECONNECT_SECONDS = 0.1
+RECONNECT_SECONDS, MOST_RECONNECT_SECONDS, BACKOFF_SHARE = 0.1, 0.25, 0.02  # of the wait so far
+QUIET_SECONDS = 10.0  # without a scheduler, after which the log says so
 LAST_WORDS_SECONDS = 2.0
 MOST_MESSAGES = 4_096  # in one frame, which is then at most a few MiB
 COPY_LINKS = 64  # that are accepted, beyond those of exchanges
@@ -292,7 +293,7 @@ class Worker:
             await asyncio.sleep(RECONNECT_SECONDS)
 
     async def _connect(self) -> Channel:
-        said = ""
+        said, has_warned = "", False
         while True:
             try:
                 return await self._schedulers.connect(self._token, CONNECT_SECONDS)
@@ -303,7 +304,11 @@ class Worker:
                     log.warning("waiting for a scheduler with the right state folder: %s", said)
             except OSError as error:
                 log.debug("waiting for the scheduler: %s", error)
-            await asyncio.sleep(RECONNECT_SECONDS)
+                if self._schedulers.waited > QUIET_SECONDS and not has_warned:
+                    has_warned, where = True, ", ".join(self._schedulers.addresses)
+                    log.warning("still waiting for the scheduler at %s: %s", where, error)
+            pause = min(BACKOFF_SHARE * self._schedulers.waited, MOST_RECONNECT_SECONDS)
+            await asyncio.sleep(max(pause, RECONNECT_SECONDS))
 
     def _address(self, channel: Channel) -> str:
         host, bound = self._settings.host, self._bound
@@ -329,6 +334,7 @@ class Worker:
                     self._depositing.use(UseStore("", 0))
             elif isinstance(message, Ping):
                 self._schedulers.learn(message.schedulers)
+                self._schedulers.direct = message.direct or self._schedulers.direct
             elif isinstance(message, Rejected):
                 if message.final:
                     raise StartError(f"the scheduler refused this worker: {message.reason}")
