@@ -37,5 +37,10 @@ Results still leave at once, and what is left is written out after 30 s, so a SI
 costs only the running tasks. SIGUSR1 keeps its limit, as `LocalCluster.scale` blocks on it. A
 successor's note does not bring that limit, or a prompt restart would kill the script.
 
+The first version hung in the simulator. A script waited for a GPU that only its own stopping worker
+had, and the replacement waited for that worker to go. The old limit had hidden this. So a stopping
+worker now runs whatever its script submits that no staying worker could, and not only when it is the
+last. A gang that needs it, or two stopping workers that need each other, still wait for the next signal.
+
 The cost: on a spot machine, a task that can't finish starts again when the machine goes, which may
 be a minute later than before. A task that hangs keeps its worker until the next signal.

@@ -176,6 +176,18 @@ def test_it_also_runs_a_child_that_reserves_a_resource_or_runs_once(options):
     assert [each.key for each in desk.heard("a", workers.Run)] == [parent, child]
 
 
+@pytest.mark.parametrize("options", [{"resources": {"GPU": 1}}, {"workers": ["a"]}], ids=str)
+def test_it_runs_a_child_that_no_staying_worker_could(options):
+    desk = Desk()
+    desk.worker("a", resources={"GPU": 1})
+    parent = desk.client(1).submit()
+    desk.worker("b", process=2)
+    desk.handle(WorkerSpoke("a", [workers.Seceded(parent), workers.Health(draining=True)]))
+    child = desk.client(2).submit(options=Options(depth=1, parent=parent, **options))
+    desk.wait(1)
+    assert [each.key for each in desk.heard("a", workers.Run)] == [parent, child]
+
+
 def test_its_next_child_is_sent_without_waiting_for_a_tick():
     desk, parent = _stopped_with_a_waiting_parent()
     child = desk.client(2).submit(options=Options(depth=1, parent=parent))

@@ -49,7 +49,7 @@ def test_a_driver_that_connects_before_its_script_is_adopted_is_ended_with_its_r
     monkeypatch.setattr(Client, "ask", adopt_late)
     monkeypatch.setattr(Drivers, "_stop_work", note_ended)
     restarted = 0
-    for seed in range(8):
+    for seed in *range(8), 15, 32:  # a fault restarts a script in the last two
         ended.clear()
         for script in run(seed).scripts:
             assert {driver.session for driver in script.runs} <= ended
