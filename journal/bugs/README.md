@@ -6,69 +6,57 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 Worst first.
 
-- [A reader meets a file that a second run is rewriting](reader-meets-second-runs-half-file.md)
-- [A second run that fails leaves a finished file cut short](failed-second-run-truncates-output.md)
-- [The fence on second runs misses some changes](fence-misses-some-changes.md)
-- [An update in place can apply twice if its graph does not show the read](unseen-update-applies-twice.md)
-- [A second run's native code updates a file again, if its first run created it](second-run-updates-a-file-again.md)
-- [A partitioned `to_parquet` on S3 repeats rows if a lost writer's rows change folders](partitioned-parquet-repeats-rows.md)
-- [A small result from before an upgrade may run its task again](upgrade-leaves-small-results-unsaved.md)
-- [An exit handler's removal is misjudged if it uses a program or native code](exit-handlers-program-removes-a-file.md)
-- [A named cache on another machine's disk gives rows from before a write](named-cache-misses-own-write.md)
-- [A restore runs a cancelled job if no worker or spill folder remembers that](restore-forgets-unwitnessed-cancellation.md)
-- [A young program outlives a worker that is killed with its guard](young-program-outlives-its-worker.md)
-- [An operator's upload changes other users' answers](operators-upload-reaches-other-users.md)
-- [A module lacks the setting that it made on import, in a process that two clients use](visited-module-loses-its-setting.md)
-- [A lock that set-up made keeps no other task out](set-ups-lock-does-not-lock.md)
-- [Task processes share the names and counters that set-up's modules have taken](forks-share-set-ups-names.md)
-- [A task's change to a script's class is lost with no error, if it returns no instance](class-change-without-an-instance-is-lost.md)
-- [Some values that share memory or objects still part](some-shared-values-still-part.md)
-- [Ties may differ from one machine's after a frame with Arrow text is persisted](ties-differ-with-persisted-text.md)
-- [A script's filters of warnings miss the tasks of its `LocalCluster`](tasks-options-differ-from-the-scripts.md)
-- [Stopping all workers starves a waiting task whose children need a resource or may run only once](stop-starves-waiting-tasks.md)
-- [A frame with a nullable column that 0.2 or 0.3 made may raise `ResultDiverged` when it is made again](upgrade-set-index-diverges.md)
-- [The fence stops some harmless rewrites by a second run's children](fence-stops-some-rewrites-by-children.md)
-- [The fence stops updates that could be repeated](fence-stops-repeatable-updates.md)
-- [A second run is stopped by a harmless change to a file that it read](fence-stops-rewrites-from-equal-sources.md)
-- [A second run is stopped if its first replaced an older netCDF or GDAL file](fence-stops-netcdf-over-an-older-file.md)
-- [A retry fails if its task wrote to an open file that another task returned](retry-cannot-reopen-its-file.md)
-- [`retry` just after a scheduler's restart can repeat an old failure](retry-repeats-an-old-failure.md)
-- [Teardowns' programs can't each rewrite a file that holds no rows](teardowns-programs-cannot-share-a-file.md)
-- [Some harmless uses of a class raise `ClassChanged`](harmless-use-raises-class-changed.md)
-- [A second run that is lost half way disowns its file](stopped-second-run-disowns-its-file.md)
+- [A repeated set-up applies a change twice, or undoes a later one](repeat-runs-on-its-parents-state.md)
+- [After an upgrade, a task may repeat an append that 0.5 did not see](upgrade-repeats-unseen-appends.md)
+- [Threads whose page faults are not counted can pass a small cap](uncounted-threads-pass-the-cap.md)
+- [Shuffles in a row never end under constant losses, with little disk and no store](shuffles-with-little-room-never-end.md)
+- [A skewed merge that can't be sliced exactly must fit whole](some-skewed-merges-must-fit-whole.md)
 - [Tasks that have written a line can fail for memory, though each fits its worker alone](task-that-has-written-fails-though-it-fits.md)
 - [Tasks with side effects fail for memory beside a parent that waits over 30 s](tasks-fail-beside-a-slow-parent.md)
-- [A `once` task that a full disk refuses for its package is not tried elsewhere](refused-once-task-goes-nowhere.md)
+- [A loop of persists keeps every task, if its results have over 1 GiB](large-loop-keeps-every-task.md)
 - [A task that is wrongly expected to be large never starts beside one that polls for it](guessed-need-starves-a-task.md)
-- [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
-- [XGBoost's ports take no token](training-ports-take-no-token.md)
-- [A task that nearly fills a cap is refused if its last growth was sudden](sudden-growth-is-refused.md)
-- [A skewed merge that can't be sliced exactly must fit whole](some-skewed-merges-must-fit-whole.md)
-- [Tasks with side effects that wait for each other are held up in turn](writers-that-meet-wait-in-turn.md)
 - [A large inventory takes more than one policy cycle](large-inventory-takes-cycles.md)
+- [Several disks that slow down late in a shuffle hold it up](disks-that-slow-late-hide-each-other.md)
+- [Tasks with side effects that wait for each other are held up in turn](writers-that-meet-wait-in-turn.md)
 - [A large cache is filled again for every task whose key has a new prefix, and for every new client](cache-is-filled-for-every-new-name.md)
-- [A first gang passes a quota by many results](first-gang-passes-the-quota.md)
-- [An argument's copy leaves a file that its task made](copy-leaves-its-lock-file.md)
-- [A job's progress falls back when a slower stage begins](progress-falls-back.md)
 
 ## Stated limits
 
 No design gives the right answer, or one machine or Dask does the same. The manual has each.
 
 - [A plugin that binds a port fails the tasks that take an older result that can't be pickled](binding-plugin-fails-older-process.md)
+- [A task's change to a script's class is lost with no error, if it returns no instance](class-change-without-an-instance-is-lost.md)
+- [An argument's copy leaves a file that its task made](copy-leaves-its-lock-file.md)
 - [A script that ends while its worker is cut off counts as lost](cut-off-script-that-ended-is-lost.md)
 - [An early teardown undoes what is not a file, while other processes use it](early-teardown-undoes-shared-work.md)
+- [An exit handler's removal is misjudged if it uses a program or native code](exit-handlers-program-removes-a-file.md)
+- [The fence on second runs misses some changes](fence-misses-some-changes.md)
+- [A first gang passes a quota by many results](first-gang-passes-the-quota.md)
+- [Task processes share the names and counters that set-up's modules have taken](forks-share-set-ups-names.md)
 - [A run on a frozen node keeps its locks, so the second run fails](frozen-node-keeps-its-locks.md)
 - [Code that needs no total can't read a class's tally](harmless-read-of-a-tally-raises.md)
+- [Some harmless uses of a class raise `ClassChanged`](harmless-use-raises-class-changed.md)
 - [A returned text file that is open for reading and writing can't be made again](lost-text-file-diverges.md)
+- [A retry fails if its task wrote to an open file that another task returned](retry-cannot-reopen-its-file.md)
 - [A stored set of a user's own objects may iterate in another order than on one machine](set-of-instances-changes-order.md)
+- [A lock that set-up made keeps no other task out](set-ups-lock-does-not-lock.md)
+- [Some values that share memory or objects still part](some-shared-values-still-part.md)
+- [Stopping all workers starves a waiting task whose children need a resource or may run only once](stop-starves-waiting-tasks.md)
+- [A task that nearly fills a cap is refused if its last growth was sudden](sudden-growth-is-refused.md)
+- [A script's filters of warnings miss the tasks of its `LocalCluster`](tasks-options-differ-from-the-scripts.md)
+- [Teardowns' programs can't each rewrite a file that holds no rows](teardowns-programs-cannot-share-a-file.md)
 - [Ties may differ from this process's Dask if steps that branch lie between two `persist` calls](ties-differ-after-fused-steps.md)
+- [Ties may differ from one machine's after a frame with Arrow text is persisted](ties-differ-with-persisted-text.md)
 - [A lost result that can't be pickled fails its tasks, once something made from it has been delivered](unpicklable-input-diverges.md)
 - [A task can't take results that can't be pickled from two processes](unpicklable-results-cannot-meet.md)
+- [A small result from before an upgrade may run its task again](upgrade-leaves-small-results-unsaved.md)
+- [A frame with a nullable column that 0.2 or 0.3 made may raise `ResultDiverged` when it is made again](upgrade-set-index-diverges.md)
 - [An object in its own set, or a class whose base requires a keyword, fails to load](value-fails-to-load.md)
+- [A young program outlives a worker that is killed with its guard](young-program-outlives-its-worker.md)
 
 ## Fixed
 
+- [A task that needed 215 MiB was now and then refused 222](a-stack-is-charged-with-a-block.md)
 - [A teardown without rows, or one that moves or deletes objects, wipes another's rows](a-teardown-without-rows-wipes-a-key.md)
 - [`release` leaves a lock held, if an earlier task ended while holding it through the same object](abandoned-lease-is-released-again.md)
 - [An abandoned job's writer replaced the next job's file](abandoned-writer-overwrites-the-next.md)
@@ -86,12 +74,14 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An annotation was lost between two rechunks](annotation-is-lost-between-two-rechunks.md)
 - [Dask's writers that append repeated rows when their task ran again](appending-writers-repeat-rows.md)
 - [Each task's copy of an argument deletes its files](argument-copies-delete-its-files.md)
+- [An argument that holds a future may share no objects with the call's other arguments](argument-with-a-future-shares-no-objects.md)
 - [One call's arguments were copied apart](arguments-are-copied-apart.md)
 - [Arrays that tasks add to a file of set-up are overwritten, once a task has read it or sought in it](arrays-after-a-read-are-overwritten.md)
 - [Parquet with an Arrow filesystem object takes a relative path from the worker's folder](arrow-filesystem-reads-workers-folder.md)
 - [An Arrow table that one task destroyed crashed the next](arrow-self-destruct-crashes-next-task.md)
 - [A heavy key that repeats Arrow's own text was not sliced](arrow-text-is-not-sliced.md)
 - [An output with over 2 GiB of Arrow text could not be joined](arrow-text-overflows-its-offsets.md)
+- [A free lock that set-up made says that it is held](asking-takes-a-shared-lock.md)
 - [`client.datasets[name] = value` publishes nothing with an asynchronous client](async-datasets-store-nothing.md)
 - [An `async` plugin's tasks and connections end with its set-up](async-plugin-loses-its-loop.md)
 - [The audit counted a process twice while it started a program](audit-counts-a-starting-program-twice.md)
@@ -234,6 +224,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A failed input under a wide task stopped the scheduler for minutes](failed-input-freezes-scheduler.md)
 - [A set-up that fails when it is repeated leaves a module's globals half set](failed-repeat-leaves-globals-half-set.md)
 - [A second run that had raised runs again after a restart, though its original is back](failed-second-run-is-repeated-after-a-restart.md)
+- [A second run that fails leaves a finished file cut short](failed-second-run-truncates-output.md)
 - [One failed start of a task process hung its slot](failed-spawn-hangs-slot.md)
 - [A failed write leaves a hidden folder beside its file](failed-write-leaves-a-folder.md)
 - [A failed write to the store is never tried again](failed-write-to-the-store.md)
@@ -251,12 +242,17 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [The fence stops nested work that harms nothing](fence-stops-harmless-nested-work.md)
 - [The fence stops some refills, and misses a frame added to DuckDB](fence-stops-idle-statements.md)
 - [The fence stopped tasks that logged, read HDF5 or used a database of their own](fence-stops-loggers-and-readers.md)
+- [A second run is stopped if its first replaced an older netCDF or GDAL file](fence-stops-netcdf-over-an-older-file.md)
+- [The fence stops updates that could be repeated](fence-stops-repeatable-updates.md)
+- [A second run is stopped by a harmless change to a file that it read](fence-stops-rewrites-from-equal-sources.md)
 - [The fence stops some harmless second runs](fence-stops-some-harmless-runs.md)
+- [The fence stops some harmless rewrites by a second run's children](fence-stops-some-rewrites-by-children.md)
 - [The fence stops a task that removes its repeatable download](fence-stops-the-removal-of-a-download.md)
 - [A fenced run still removed or overwrote finished output](fenced-run-still-harms-output.md)
 - [The fence's error blamed a file when none was involved](fences-error-names-the-wrong-cause.md)
 - [A fetch cut a class off from the script's settings](fetch-cuts-a-class-off.md)
 - [A fetched constant was not the one that its class has](fetched-constant-is-a-copy.md)
+- [A few nulls make a shuffle quadratic](few-nulls-make-a-shuffle-quadratic.md)
 - [`nodes` with fewer workers drops the last reports of those that it merges](fewer-nodes-drop-reports.md)
 - [`nodes` with fewer workers leaves out the spill folders that 0.3 wrote](fewer-nodes-strand-older-folders.md)
 - [`nodes` with fewer workers than before never opens the other spill folders](fewer-nodes-strand-spill-folders.md)
@@ -375,6 +371,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A client that is late back after a scheduler restart loses results](late-client-loses-results.md)
 - [A task that finished before it was stored runs again if its client is late](late-clients-finishes-are-dropped.md)
 - [An argument's copy that outlives its task saves nothing](late-copy-saves-nothing.md)
+- [A large model after a shuffle stalls the scheduler](late-model-stalls-the-scheduler.md)
 - [A needless second run replaced the last copy of a result](late-second-run-destroys-last-copy.md)
 - [A store that first answers long after a restore stops new jobs](late-store-stops-new-jobs.md)
 - [An unregistered plugin's slow teardown removes the next plugin's folder](late-teardown-removes-successors-folder.md)
@@ -397,6 +394,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A worker's local directory did not exist](local-directory-does-not-exist.md)
 - [The lock of a thread that outlived its task was held twice](lock-of-a-thread-that-outlives-its-task-is-held-twice.md)
 - [A task's lock is never released if its worker and the scheduler restart together](lock-outlives-a-reboot-during-a-restart.md)
+- [A task that logs is recomputed with a wrong value](logging-task-is-recomputed-wrongly.md)
 - [A shuffle of long doubles was taken to differ when it was made again](long-double-shuffle-diverges.md)
 - [A restart during a long shortage of disk loses jobs' records](long-shortage-loses-jobs-records.md)
 - [One user's long task held up everyone's wide exchanges](long-task-holds-up-every-shuffle.md)
@@ -419,10 +417,12 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An id that a task memoizes for a class is lost with no error](memoized-id-is-lost.md)
 - [A writing task that is too large is not always told the cap](memory-error-omits-the-cap.md)
 - [An unoptimised graph lost the step after a merge](merge-then-mean-loses-its-key.md)
+- [A write of over a million parts is refused](million-parts-cannot-be-written.md)
 - [A worker whose preload failed ran tasks without it](misspelt-preload-is-accepted.md)
 - [Scripts and tasks' clients hang when the scheduler moves to another address](moved-scheduler-hangs-scripts.md)
 - [A scheduler that comes back at another address waits for its former self](moved-scheduler-waits-for-itself.md)
 - [A failed name look-up ended a worker as it reconnected](name-lookup-ends-worker.md)
+- [A named cache on another machine's disk gives rows from before a write](named-cache-misses-own-write.md)
 - [A dead holder kept its lock if its worker went by a host name](named-host-keeps-dead-holders-lock.md)
 - [A worker with the same name ends another's last lease](namesake-ends-last-lease.md)
 - [Writes to a memory map within a joblib call's dict, closure or partial vanish](nested-memmap-writes-vanish.md)
@@ -441,8 +441,10 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [On a full disk, `nodes` does not start, or leaves a former worker's results unused](nodes-on-a-full-disk.md)
 - [`nodes` never exits after SIGTERM if a worker is frozen](nodes-waits-for-a-frozen-worker.md)
 - [A worker with no results says that it has lost some](noted-cancellation-counts-as-a-lost-result.md)
+- [A notice makes a job fail where a crash does not](notice-fails-a-job.md)
 - [A frame with an `Int64` column was taken to differ when it was made again](nullable-frame-diverges.md)
 - [With numexpr installed, a frame's arithmetic differed from one machine's](numexpr-changes-arithmetic.md)
+- [A task with side effects fails on a full worker, though another has room](offered-task-fills-a-full-worker.md)
 - [An old state folder silently unregistered a plugin that had changed since](old-folder-drops-plugin-silently.md)
 - [An old state folder gives out the lock of a holder that stays away](old-folder-frees-absent-holders-lock.md)
 - [An old state folder gave out a lock that was held](old-folder-lock-held-twice.md)
@@ -462,6 +464,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Opening tiles slowed a night on 2,000 nodes](opening-tiles-searches-hot-input.md)
 - [An operator's `client.run` inserts its rows into SQLite twice](operators-call-inserts-twice.md)
 - [An operator's `client.run` misses users who have set-up of their own](operators-call-misses-users.md)
+- [An operator's upload changed other users' answers](operators-upload-reaches-other-users.md)
 - [Optuna's `DaskStorage` lost its trials when the scheduler restarted](optuna-loses-trials-at-restart.md)
 - [On Python 3.13, a hot instance's attributes could be reordered unseen](order-of-attributes-is-not-watched.md)
 - [`scatter` and `replicate` fail, blaming room, if the scheduler hears no worker for 30 s](orders-blame-room-in-a-cut.md)
@@ -475,12 +478,14 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [One client's task that must be redone keeps results from every other client](owed-task-holds-up-other-clients.md)
 - [A result that was made again is withheld for a task that is tied to a dead worker](owed-task-waits-for-a-dead-worker.md)
 - [A task with its own SIGTERM handler can keep part of a program's output](own-handler-lets-a-signal-cut-output.md)
+- [Reading a `dateutil` 4 rule raises `ClassChanged`](own-reducer-raises-class-changed.md)
 - [A task that handles SIGUSR1 is killed by it, if it has a child process](own-sigusr1-kills-a-task.md)
 - [A user with her own token could not start a `LocalCluster`](own-token-breaks-local-cluster.md)
 - [A task with a package fails on a worker whose spill disk has just filled](package-fails-on-a-full-spill-disk.md)
 - [An installed package that asked for the thread's id in set-up gets that id in every slot](package-keeps-set-ups-thread-id.md)
 - [A dataset could not be made again after an upgrade of pandas](pandas-upgrade-loses-datasets.md)
 - [A partial copy of the store counts as whole](partial-copy-of-the-store.md)
+- [A partitioned `to_parquet` on S3 repeats rows if a lost writer's rows change folders](partitioned-parquet-repeats-rows.md)
 - [A persisted collection that was passed to a task was freed before the task had run](passed-collection-is-freed-early.md)
 - [The systemd recipe never restarted a scheduler that had found its disk full or its port taken](passing-faults-stop-the-scheduler-for-good.md)
 - [A past checkpoint's copies failed a job that would have fitted](past-checkpoint-fills-the-disks.md)
@@ -500,6 +505,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A preload script was skipped if its name was taken](preload-script-never-runs.md)
 - [What tasks print during a scheduler's restart vanishes](prints-vanish-in-a-restart.md)
 - [A program with its own `/proc` printed a loader error, and ran without the gate](programs-get-the-gate-through-proc.md)
+- [A job's progress falls back when a slower stage begins](progress-falls-back.md)
 - [A future that a dataset holds twice comes back as two that are not equal](published-future-loses-its-identity.md)
 - [A pure call gave its old result after an edit was uploaded](pure-call-ignores-uploaded-edit.md)
 - [A state disk that is nearly full for a moment fails `put` and `set` at once](put-does-not-wait-for-room.md)
@@ -514,10 +520,12 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Work that a leader's folder acknowledged without etcd was overwritten](ran-alone-then-overwritten.md)
 - [`da.random.default_rng().choice` was refused when Dask copied its task](random-choice-is-refused.md)
 - [A passing read error on the spill disk deletes last copies](read-error-deletes-last-copy.md)
+- [A reader meets a file that a second run is rewriting](reader-meets-second-runs-half-file.md)
 - [A reader's `retry` starts another user's `once` task again](reader-retries-anothers-task.md)
 - [Each reading of a dataset grew the state folder](reading-a-dataset-grows-the-folder.md)
 - [To read a global frame raises `ClassChanged`](reading-a-frame-raises-class-changed.md)
 - [A rechunk dropped the masks of blocks with no masked cell](rechunk-drops-empty-masks.md)
+- [A rechunk of masked blocks under a plain `meta` dropped other empty masks than Dask's](rechunk-under-a-plain-meta-drops-empty-masks.md)
 - [Workers that all got SIGTERM did not wait for their replacements](reclaimed-pool-exits-at-once.md)
 - [A reconnection deletes a result that can't be pickled](reconnection-deletes-unpicklable-result.md)
 - [A worker's brief reconnection ends a gang](reconnection-rarely-ends-a-gang.md)
@@ -527,6 +535,8 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A finished result is given up for a second run of its task, which fails](redone-task-fails-by-itself.md)
 - [xarray 2026.12's locks could not be loaded in a task](reentrant-locks-of-xarray-do-not-load.md)
 - [A refused call was fired and forgotten, or published, with no error](refused-call-is-handed-on.md)
+- [An object that the store refuses for a while counts as missing](refused-object-counts-as-missing.md)
+- [A `once` task that a full disk refuses for its package is not tried elsewhere](refused-once-task-goes-nowhere.md)
 - [Optuna's `load_if_exists=True` raises `DataLost`, and after any refused call a study silently misses a result](refused-optuna-call-shortens-the-log.md)
 - [A task that a full disk refuses for its package is sent again without a pause](refused-package-task-spins.md)
 - [A refused `publish_dataset` or `Variable.set` destroys the old value](refused-publish-destroys-a-dataset.md)
@@ -538,9 +548,12 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An argument with a released future somewhere inside it is refused](released-future-in-object-is-refused.md)
 - [A released job stays "running" in the history](released-job-stays-running-in-history.md)
 - [Waits for a released future never ended](released-while-awaited.md)
+- [Tasks run the old upload of a module that the client has reloaded](reloaded-module-runs-its-old-upload.md)
+- [A plugin's hooks undo finished tasks' work as processes are replaced](repeated-hooks-undo-tasks-work.md)
 - [A merge whose small side repeats a heavy key was not sliced](repeated-key-is-not-sliced.md)
 - [A plugin's logging handler or patch is applied twice](repeated-set-up-is-applied-twice.md)
 - [Tasks run with a plugin that is half set up](repeated-setup-fails-unseen.md)
+- [In a replay, `sort` can't find a file that its task has just written](replay-differs-for-sort-in-place.md)
 - [A task process dies as it starts if its link has one particular descriptor](reserved-descriptor-kills-a-new-process.md)
 - [One reset of a client's connection fails its XGBoost training](reset-client-link-ends-its-sidecar.md)
 - [A worker's brief reconnection ends a healthy gang](reset-link-ends-a-gang.md)
@@ -563,6 +576,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Many restarts on a full state disk use up the ballast's room](restarts-use-up-the-ballast.md)
 - [After a restore, changed uploads read as empty or as the installed module](restore-empties-uploads.md)
 - [A restore runs a cancelled job if every worker has restarted](restore-forgets-a-restarted-workers-cancellation.md)
+- [A restore runs a cancelled job if no worker or spill folder remembers that](restore-forgets-unwitnessed-cancellation.md)
 - [After a restore, only the workers that kept running have a later plugin](restore-leaves-later-plugin.md)
 - [After a restore, results that only the newer folder knows are deleted, or leave with their worker](restore-loses-unclaimed-results.md)
 - [A backup from just before a crash is not known to lack the last work](restore-misses-the-last-work.md)
@@ -604,6 +618,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A retry reads nothing from a stream that can't say whether it seeks](retry-reads-nothing-from-a-stream.md)
 - [A task's second run reads a pipe, a socket or a reader object that its first has used up](retry-reads-spent-pipe.md)
 - [A retry empties a returned file, if an earlier task closed another in the same result](retry-reopens-files-beside-a-closed-one.md)
+- [`retry` just after a scheduler's restart can repeat an old failure](retry-repeats-an-old-failure.md)
 - [`retry` does nothing for a future that failed after it had finished](retry-skips-a-finished-future.md)
 - [A retry skips what its first run read, if the same result holds a file to write](retry-skips-rows-beside-an-output.md)
 - [An exception that a task returns has its message twice](returned-exception-is-made-again.md)
@@ -628,6 +643,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A large group-by, or a skewed merge, of floats that lie row by row ran out of memory](row-major-merge-does-not-fit.md)
 - [Frames of one row changed the last bits of totals after a merge](row-major-slices-of-one-row.md)
 - [Rows that a task adds after seeking to a file's end by its offset are overwritten](rows-after-a-seek-are-overwritten.md)
+- [A plugin loses its rows if their list has "cache" in its name](rows-depend-on-a-name.md)
 - [Rows that a library keeps for a plugin are lost silently](rows-in-a-librarys-object-are-lost.md)
 - [A plugin whose rows have an `id` gets `TeardownError`](rows-with-an-id-get-a-teardown-error.md)
 - [Some tasks did not see what `client.run` had done](run-misses-some-tasks.md)
@@ -671,6 +687,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Two quick restarts of a scheduler hold every task for 300 s](second-restart-waits-for-dead-jurors.md)
 - [A second restore brings back revoked tokens](second-restore-revives-tokens.md)
 - [A second restore serves old values, though a worker saw them change](second-restore-serves-old-values.md)
+- [A second run appends to a log that it has made itself](second-run-appends-to-its-own-log.md)
 - [A second run that differs deletes every copy of a published dataset](second-run-deletes-a-dataset.md)
 - [A task with a large result empties a finished table or S3 folder again](second-run-empties-bucket-or-table.md)
 - [A second run empties its own output, once its sources are gone](second-run-empties-its-output.md)
@@ -683,6 +700,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A second run repeats a move of rows within an SQLite or DuckDB file](second-run-repeats-a-move-of-rows.md)
 - [A second run brings back a variable or dataset that was removed](second-run-revives-removed-names.md)
 - [A second run leaves a finished task's file half written](second-run-spoils-finished-file.md)
+- [A second run's native code updates a file again, if its first run created it](second-run-updates-a-file-again.md)
 - [A second run replaces an SQLite row with other values](second-run-upserts-other-values.md)
 - [What a second run did through its client was not fenced](second-runs-children-are-unfenced.md)
 - [A refused second `up` deletes the running one's token file](second-up-deletes-the-token.md)
@@ -706,6 +724,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Two runs overlap, and a lock is held twice, if the next scheduler has a shorter `worker_timeout`](shorter-timeout-overlaps-runs.md)
 - [A task's `shrink_mask` reached later tasks](shrunk-mask-leaks-between-tasks.md)
 - [A shuffle garbled categories, and wrote past its buffer](shuffle-garbles-categories.md)
+- [A shuffle never ended while machines kept vanishing](shuffle-never-ends-on-spot-machines.md)
 - [An exchange's block was taken to differ when it was made again](shuffle-with-times-diverges.md)
 - [SIGTERM to every process of a job had a task commit part of a program's output](signal-to-a-job-cuts-a-programs-output.md)
 - [SIGTERM to the last workers killed their running tasks](sigterm-kills-running-tasks.md)
@@ -713,6 +732,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [One silent worker lets an empty folder found the cluster ahead of a restored one](silent-worker-lets-empty-folder-lead.md)
 - [The simulator excused any divergence after a rewrite](simulator-excuses-all-after-a-rewrite.md)
 - [Two simulator seeds failed with nothing wrong in the system](simulator-false-alarms.md)
+- [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
 - [`to_csv(single_file=True)` repeated rows after a lost worker](single-csv-repeats-rows.md)
 - [Single rows that Dask joins in several steps may lie another way after an exchange](single-rows-joined-in-steps.md)
 - [`--history-age=6M` keeps six minutes of history](six-months-read-as-minutes.md)
@@ -728,7 +748,9 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Tasks that run at once have one `current_thread().native_id`](slots-share-one-native-id.md)
 - [Tasks that run at once have one `threading.get_ident()`](slots-share-one-thread-id.md)
 - [The cluster idled while a stage's last tasks waited for one slow disk](slow-disk-holds-last-tasks.md)
+- [Several slow disks held up a shuffle, though one alone was worked around](slow-disks-hide-each-other.md)
 - [Healthy workers behind a full queue were given up](slow-link-loses-healthy-workers.md)
+- [A slowly sent job piles up on a few workers](slow-sender-piles-up-work.md)
 - [Closing a SLURMCluster neither waits for teardowns nor reports their failure](slurm-close-loses-teardowns-rows.md)
 - [A small job waited until all of an arriving graph had been queued](small-job-waits-behind-a-crowd.md)
 - [A task that fits is refused for a few MiB that earlier tasks left](small-leftovers-refuse-a-task.md)
@@ -768,6 +790,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A worker writes its results to a removed file, and exits with 0](stop-writes-to-a-removed-spill-file.md)
 - [A task succeeds though its argument's finaliser saved nothing](stopped-copy-saves-nothing.md)
 - [A failed job published cut-short objects](stopped-run-commits-half-an-object.md)
+- [A second run that is lost half way disowns its file](stopped-second-run-disowns-its-file.md)
 - [A stopped task cancelled the children that it had fired or published](stopped-task-cancels-fired-children.md)
 - [A worker that is stopped along with its scheduler finishes no task](stopped-worker-holds-its-task.md)
 - [A stopping worker could exit without writing its latest result](stopping-worker-skips-late-result.md)
@@ -785,6 +808,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A first run's summary is delivered beside a second run's files](summary-stands-beside-rewritten-files.md)
 - [The children of a superseded run go on, and truncate the files of a job that has returned](superseded-parents-child-spoils-file.md)
 - [A thawed worker overwrote a finished object](superseded-run-overwrites-finished-object.md)
+- [The survey of a wide shuffle fits no worker](survey-fits-no-worker.md)
 - [A job waits for ever if only another team's workers hold its table](table-held-by-another-team-stalls-a-job.md)
 - [A standby that could not print died as it took over](takeover-dies-on-full-log.md)
 - [A task can neither renew nor release a flock that set-up took](task-cannot-use-set-ups-flock.md)
@@ -817,6 +841,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A finished export is cleared again after a full state disk and a restart](told-work-reruns-after-a-full-disk.md)
 - [Options at the top of a script miss the tasks of its `LocalCluster`](top-level-settings-miss-tasks.md)
 - [Training opens ports on every address](training-opens-ports-with-no-token.md)
+- [XGBoost's ports take no token](training-ports-take-no-token.md)
 - [A worker with two generations of a result can't be retired](two-generations-block-retirement.md)
 - [A leader that had been given up led again, beside its successor](two-leaders-after-new-name.md)
 - [Two sentinels had one key](two-sentinels-share-a-key.md)
@@ -831,6 +856,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Tasks that finish while the journal fails silently run again](unrecorded-finishes-run-again.md)
 - [`gather(map(simulate, ...))` failed when a worker was lost](unseeded-map-fails-with-its-worker.md)
 - [An incremental search of an unseeded model fails after a lost worker](unseeded-search-diverges.md)
+- [An update in place can apply twice if its graph does not show the read](unseen-update-applies-twice.md)
 - [Some of the dashboard's reports are untrue](untrue-reports.md)
 - [Reports and the dashboard said untrue things](untrue-statements-in-reports.md)
 - [`up` ignores `[worker]` in a settings file that is a pipe](up-reads-piped-settings-once.md)
@@ -861,6 +887,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A joblib call with many views of one memory map runs out of descriptors](views-of-a-map-use-up-descriptors.md)
 - [Views parted from their array, and attributes vanished](views-part-from-their-array.md)
 - [A client's tasks lose an option once another client takes its unpicklable result](visit-costs-a-client-its-settings.md)
+- [A module lacks the setting that it made on import, in a process that two clients use](visited-module-loses-its-setting.md)
 - [A gang that has not started fails when one of its workers is away for a moment](waiting-gang-dies-of-a-reset.md)
 - [An original that waits for a second run is taken for a delivered result](waiting-original-forbids-a-redo.md)
 - [`who_has` leaves out one of two names for a result](who-has-omits-a-second-name.md)
