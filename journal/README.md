@@ -138,6 +138,7 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [upgrading-once](upgrading-once.md) | Upgrading an old folder as it is opened | |
 | [saving-a-loop](saving-a-loop.md) | Saving a result in place of its lineage | |
 | [standby](standby.md) | A scheduler that outlives its machine | |
+| [finding-the-scheduler-again](finding-the-scheduler-again.md) | A second route to it, and look-ups that back off | |
 | [waiting-for-an-operator](waiting-for-an-operator.md) | When no rule can tell an old state from the latest | |
 | [backups](backups.md) | Backups without a pause | |
 | [requests-that-crash](requests-that-crash.md) | Refusing a request that keeps ending the scheduler | |

@@ -14,6 +14,7 @@ Worst first.
 - [Tasks that have written a line can fail for memory, though each fits its worker alone](task-that-has-written-fails-though-it-fits.md)
 - [Tasks with side effects fail for memory beside a parent that waits over 30 s](tasks-fail-beside-a-slow-parent.md)
 - [A loop of persists keeps every task, if its results have over 1 GiB](large-loop-keeps-every-task.md)
+- [A retry that takes several turns can repeat the old failure](sliced-retry-repeats-the-failure.md)
 - [A task that is wrongly expected to be large never starts beside one that polls for it](guessed-need-starves-a-task.md)
 - [A large inventory takes more than one policy cycle](large-inventory-takes-cycles.md)
 - [Several disks that slow down late in a shuffle hold it up](disks-that-slow-late-hide-each-other.md)
@@ -61,6 +62,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`release` leaves a lock held, if an earlier task ended while holding it through the same object](abandoned-lease-is-released-again.md)
 - [An abandoned job's writer replaced the next job's file](abandoned-writer-overwrites-the-next.md)
 - [A result was given up after 30 s though its holder came back](absent-result-is-given-up.md)
+- [Workers flooded the name server while the scheduler was away](absent-scheduler-floods-dns.md)
 - [A scheduler that is away for 20 s makes healthy tasks return wrong totals, or repeat rows](absent-scheduler-spoils-tasks.md)
 - [With a store, one small published result keeps `adapt` from reaching zero](adapt-keeps-a-worker-for-a-published-mean.md)
 - [An adaptive cluster never grew for ranks](adapt-never-starts-ranks.md)
@@ -372,6 +374,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task that finished before it was stored runs again if its client is late](late-clients-finishes-are-dropped.md)
 - [An argument's copy that outlives its task saves nothing](late-copy-saves-nothing.md)
 - [A large model after a shuffle stalls the scheduler](late-model-stalls-the-scheduler.md)
+- [A worker that got a Service's new route late was given up after a restart](late-route-loses-a-worker.md)
 - [A needless second run replaced the last copy of a result](late-second-run-destroys-last-copy.md)
 - [A store that first answers long after a restore stops new jobs](late-store-stops-new-jobs.md)
 - [An unregistered plugin's slow teardown removes the next plugin's folder](late-teardown-removes-successors-folder.md)
@@ -640,6 +643,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A revoked user's published result can't be made if its task takes a lock](revoking-breaks-published-work.md)
 - [A revoked user's published tasks ran without their plugin](revoking-spoils-a-published-dataset.md)
 - [After a start on a wrong folder, the right one was taken for an old copy](right-folder-is-called-old.md)
+- [SIGTERM killed a worker's script and long tasks after 60 s](rolling-update-kills-the-script.md)
 - [A large group-by, or a skewed merge, of floats that lie row by row ran out of memory](row-major-merge-does-not-fit.md)
 - [Frames of one row changed the last bits of totals after a merge](row-major-slices-of-one-row.md)
 - [Rows that a task adds after seeking to a file's end by its offset are overwritten](rows-after-a-seek-are-overwritten.md)
