@@ -55,7 +55,7 @@ Patches are now found by comparing every module's and class's entries, and not t
 ## A process for each client
 
 Giving each process one client would delete the watch on settings, and keep apart whatever else tasks leave.
-It was tried, with a template and shared libraries from the second client on: `Files.only_for` returns
+It was tried in `b7b395f3`, with a template and shared libraries from the second client on: `Files.only_for` returns
 every task's session. `benchmarks/many_clients.py` has 600 clients take turns at jobs of four tasks. These are
 medians in ms, as ranges over three alternating runs on an idle machine of 32 cores.
 

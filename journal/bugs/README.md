@@ -20,6 +20,7 @@ Worst first.
 - [Several disks that slow down late in a shuffle hold it up](disks-that-slow-late-hide-each-other.md)
 - [Tasks with side effects that wait for each other are held up in turn](writers-that-meet-wait-in-turn.md)
 - [A large cache is filled again for every task whose key has a new prefix, and for every new client](cache-is-filled-for-every-new-name.md)
+- [The history can call a job finished though its client was told of an error](history-calls-a-failed-job-finished.md)
 
 ## Stated limits
 

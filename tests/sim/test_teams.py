@@ -34,19 +34,33 @@ def test_a_restart_that_nobody_asked_for_is_caught(monkeypatch):
             run(seed)
 
 
-def test_a_driver_that_connects_before_its_script_is_adopted_is_ended_with_its_run(monkeypatch):
-    ask, stop_work, ended = Client.ask, Drivers._stop_work, set()
+@pytest.fixture
+def late_adoption(monkeypatch):
+    ask = Client.ask
 
     def adopt_late(client, verb, **arguments):
         if isinstance(arguments.get("step"), Adopt):
             yield from client.sleep(1.0)
         return (yield from ask(client, verb, **arguments))
 
+    monkeypatch.setattr(Client, "ask", adopt_late)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=Violation, reason="journal/bugs/history-calls-a-failed-job-finished.md"
+)
+def test_a_job_that_was_told_of_an_error_has_failed_in_the_history(late_adoption):
+    run(12)
+
+
+@pytest.mark.usefixtures("late_adoption")
+def test_a_driver_that_connects_before_its_script_is_adopted_is_ended_with_its_run(monkeypatch):
+    stop_work, ended = Drivers._stop_work, set()
+
     def note_ended(drivers, script):
         stop_work(drivers, script)
         ended.update(each for each in script.clients if each not in drivers._cluster.sessions)
 
-    monkeypatch.setattr(Client, "ask", adopt_late)
     monkeypatch.setattr(Drivers, "_stop_work", note_ended)
     restarted = 0
     for seed in *range(8), 15, 32:  # a fault restarts a script in the last two
