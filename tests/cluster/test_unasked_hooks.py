@@ -173,6 +173,27 @@ def test_teardowns_of_one_set_up_do_not_each_pass_a_shared_spool_on(fleet):
     assert [each.read_text() for each in fleet.folder.glob("*.saved")] == ["a"]
 
 
+@pytest.mark.parametrize("is_spool", [True, False])
+def test_teardowns_of_one_set_up_do_not_each_save_what_tasks_have_spooled(fleet, is_spool):
+    class Spooling(WorkerPlugin):
+        def setup(self, worker):
+            self.rates = dict.fromkeys(range(5000))  # too many to show that no task changed them
+            spool.write_text("older")
+
+        def teardown(self, worker):
+            row = spool.read_text()
+            with saved.open("a") as file:
+                file.write(row)
+
+    client, spool, saved = fleet.start(1), fleet.folder / "spool", fleet.folder / "saved"
+    client.register_plugin(Spooling(), name="spooling")
+    run_and_replace(client, lambda: is_spool and spool.write_text("a"))
+    loud = pytest.raises(TeardownError, match="saved twice")
+    with loud if is_spool else contextlib.nullcontext():
+        client.unregister_worker_plugin("spooling")
+    assert saved.read_text() == "a" if is_spool else "older" in saved.read_text()
+
+
 def test_a_repeat_deletes_no_object(fleet):
     def clear(*_):
         importlib.import_module("s3fs").S3FileSystem(**options).rm_file("bucket/out")
@@ -197,3 +218,24 @@ def test_a_hook_is_in_its_list_once(fleet):
     client.run(add, "later")
     hooks = client.submit(lambda: importlib.import_module("app").HOOKS).result(60)
     assert hooks == ["first", "plugin", "later"]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/teardown-of-a-copy-repeats-its-effects.md",
+)
+def test_a_plugin_that_tasks_only_read_is_torn_down_once(fleet):
+    class Rates(WorkerPlugin):
+        def setup(self, worker):
+            worker.rates = dict.fromkeys(range(5000), 1)
+
+        def teardown(self, worker):
+            with log.open("a") as file:
+                file.write("finished\n")
+
+    client, log = fleet.start(1), fleet.folder / "log"
+    client.register_plugin(Rates(), name="rates")
+    assert client.submit(lambda: get_worker().rates[0]).result(60) == 1
+    client.unregister_worker_plugin("rates")
+    assert log.read_text() == "finished\n"

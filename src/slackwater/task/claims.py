@@ -25,6 +25,7 @@ from slackwater.system import writes
 from slackwater.system.gate_page import Page
 from slackwater.system.imports import after_import
 from slackwater.task import servers
+from slackwater.task.imports import being_imported
 
 _gate = ctypes.PyDLL(None)
 _REPLACING_CALLS = "Put", "Update", "Delete", "Batch", "Transact", "Execute"  # of botocore's
@@ -35,8 +36,8 @@ _DELETES = (
     "that is safe"
 )
 _SHARES_FILE = (
-    "it read {}, which another of the worker's teardowns has filled, so rows could be saved twice. "
-    "Declare scope = 'process', so that each task process sets the plugin up for itself"
+    "it read {}, which another of the worker's teardowns has filled or read, so rows could be "
+    "saved twice. Declare scope = 'worker' if tasks only add to that file, or scope = 'process'"
 )
 
 
@@ -113,15 +114,20 @@ def claiming(
 
 
 @contextlib.contextmanager
-def keeping_apart(may_kill: bool) -> Iterator[None]:
+def keeping_apart(may_kill: bool, set_up_at: float) -> Iterator[None]:
     """For teardowns of one set-up, which share its spool and its programs."""
 
     def check(event: str, arguments: tuple[Any, ...]) -> None:
         if is_on and event in ("os.kill", "os.killpg") and arguments[1] and not may_kill:
             raise PermissionError(_DELETES.format("a program that others use"))
         if is_on and event == "open" and not isinstance(path := arguments[0], int):
-            is_read = arguments[2] & os.O_ACCMODE != os.O_WRONLY
-            if is_read and _gate.slackwater_is_claimed(os.fsencode(os.path.realpath(path)), False):
+            if arguments[2] & os.O_ACCMODE == os.O_WRONLY or any(being_imported()):
+                return
+            real = os.fsencode(os.path.realpath(path))
+            if _gate.slackwater_is_claimed(real, False) or (
+                _is_filled_since(real, set_up_at)
+                and _gate.slackwater_is_claimed(b"read://" + real, True)
+            ):
                 raise Unchecked(_SHARES_FILE.format(path))
 
     is_on = True
@@ -130,6 +136,15 @@ def keeping_apart(may_kill: bool) -> Iterator[None]:
         yield
     finally:
         is_on = False
+
+
+def _is_filled_since(path: bytes, moment: float) -> bool:
+    """Files in /proc and /sys are always new, and hold no rows."""
+    with contextlib.suppress(OSError):
+        status = os.stat(path)
+        has_rows = status.st_size > 0 and os.path.isfile(path) and not path.startswith(b"/sys/")
+        return has_rows and status.st_mtime > moment
+    return False
 
 
 def is_claiming() -> bool:

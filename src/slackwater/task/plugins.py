@@ -14,6 +14,7 @@ import importlib.util
 import os
 import re
 import sys
+import time
 import traceback
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -99,6 +100,7 @@ class _Applied:
     has_own_name: bool = False  # it has kept one that another process's set-up would not
     carried: list[tuple[list[Any], int]] = field(default_factory=list)  # see `_CARRIED`
     is_set_up: bool = False
+    set_up_at: float = 0.0  # by the clock of files' times
 
     def doubt(self) -> str:
         """Why what its teardown tells a server may replace what another told it, or ""."""
@@ -368,7 +370,7 @@ class Plugins:
             kept = (each for each in _state_of(applied) if id(each) not in known)
             applied.has_own_name = any(_is_name(each, answers) for each in kept)
         _own_attributes(applied).update(later)
-        applied.is_set_up = True
+        applied.is_set_up, applied.set_up_at = True, time.time()
 
     def _note_files(self, are_shared: bool) -> None:
         """Those that are new in the worker's folder."""
@@ -399,7 +401,8 @@ class Plugins:
             limit = time_limit(TEARDOWN_SECONDS, f"its teardown took over {TEARDOWN_SECONDS:g} s")
             sparing = removals.putting_off(put_off) if is_guarded else contextlib.nullcontext()
             is_shared = not (applied.scope or applied.is_repeated)
-            apart = claims.keeping_apart(not is_guarded) if is_shared else contextlib.nullcontext()
+            kept_apart = claims.keeping_apart(not is_guarded, applied.set_up_at)
+            apart = kept_apart if is_shared else contextlib.nullcontext()
             with limit, claiming, sparing, apart, acting_as(applied.worker):
                 applied.loop.tear_down(applied.teardown(applied.worker))
             inherited_files.flush()
