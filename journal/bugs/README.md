@@ -7,6 +7,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 Worst first.
 
 - [A repeated set-up applies a change twice, or undoes a later one](repeat-runs-on-its-parents-state.md)
+- [The teardown of a plugin that tasks only read can run several times, and during a job](teardown-of-a-copy-repeats-its-effects.md)
 - [After an upgrade, a task may repeat an append that 0.5 did not see](upgrade-repeats-unseen-appends.md)
 - [Threads whose page faults are not counted can pass a small cap](uncounted-threads-pass-the-cap.md)
 - [Shuffles in a row never end under constant losses, with little disk and no store](shuffles-with-little-room-never-end.md)
@@ -336,6 +337,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task's change to an index's cached array reached later tasks](index-cache-leaks-between-tasks.md)
 - [`set_index` reused the divisions of a job with other variables](index-comes-from-another-jobs-variables.md)
 - [A plugin that loads a large table through SQLAlchemy fails each process's first query](inherited-pool-fails-tasks.md)
+- [The teardowns of an inherited plugin each save its spool](inherited-teardowns-each-save-a-spool.md)
 - [A lost result of over 16 MiB that holds futures can't be made again](inner-futures-diverge.md)
 - [The futures inside a published value never reach the store](inner-futures-miss-the-store.md)
 - [An input was fetched from a disk that was known to be slow, though a sound worker had it](inputs-are-fetched-from-a-slow-disk.md)
