@@ -303,6 +303,9 @@ class Pool:
         ]:
             unclaimed[0].claim = task
             return
+        if any(e.outfit and not self.files.is_open(e.outfit, task.run) for e in self.all):
+            line.share(["cloudpickle"])
+            line.share_libraries()
         if lent := sum(each.has_lent for each in self.all):
             line.share_libraries()
         if not holder and sum(each.origin is None for each in self.all) >= MOST_FRESH:
