@@ -16,11 +16,11 @@ from pathlib import Path
 
 from slackwater.config.limits import GIB, MIB
 from slackwater.config.settings import SchedulerSettings
-from slackwater.core.scheduler import events
+from slackwater.core.scheduler.base import events
 from slackwater.core.scheduler.machine import TICK_SECONDS, SchedulerMachine
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import COUNTER_BITS, basis_of
-from slackwater.runtime.journal import Journal
+from slackwater.runtime.scheduler.state.journal import Journal
 
 JOBS_A_TICK = 25  # so 1,000 a second
 

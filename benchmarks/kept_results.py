@@ -15,7 +15,7 @@ import dask
 from slackwater import Client, LocalCluster
 from slackwater.config.limits import GIB, MAX_BATCH_TASKS
 from slackwater.config.settings import SchedulerSettings
-from slackwater.core.scheduler.events import ClientSpoke, WorkerSpoke, Written
+from slackwater.core.scheduler.base.events import ClientSpoke, WorkerSpoke, Written
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import basis_of

@@ -20,11 +20,11 @@ from msgspec import msgpack
 
 from slackwater.config.limits import GIB, MAX_BATCH_TASKS
 from slackwater.config.settings import SchedulerSettings
-from slackwater.core.scheduler.events import ClientSpoke, DiskState, Tick, WorkerSpoke, Written
+from slackwater.core.scheduler.base.events import ClientSpoke, DiskState, Tick, WorkerSpoke, Written
 from slackwater.core.scheduler.machine import TICK_SECONDS, SchedulerMachine
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import basis_of
-from slackwater.runtime.journal import Journal
+from slackwater.runtime.scheduler.state.journal import Journal
 
 FIRST_KEY, FAN_IN = 1 << 32, 8
 

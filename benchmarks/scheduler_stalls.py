@@ -10,10 +10,10 @@ from collections import deque
 
 from msgspec.msgpack import encode
 
-from slackwater.client.outgoing import pieces
+from slackwater.client.session.outgoing import pieces
 from slackwater.config.limits import GIB, MAX_BATCH_TASKS, MIB
 from slackwater.config.settings import SchedulerSettings
-from slackwater.core.scheduler.events import ClientSpoke, Closed, Tick, WorkerSpoke, Written
+from slackwater.core.scheduler.base.events import ClientSpoke, Closed, Tick, WorkerSpoke, Written
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.core.worker.enrolment import INVENTORY_PAGE
 from slackwater.protocol import clients, workers

@@ -21,7 +21,7 @@ from faults.network import DECODERS, trimmed
 from faults.plan import SCHEDULER
 from faults.record import Link, Said
 from slackwater.cli import main
-from slackwater.core.scheduler import events
+from slackwater.core.scheduler.base import events
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.protocol.workers import Register
 

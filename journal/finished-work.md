@@ -39,7 +39,7 @@ A call that added rows and returned their count was fused with one that made a l
 count was never a result to keep. Not fusing is [two to five times slower](writers.md#fusion), and
 ending a chain where an effect is seen would rest on the gate alone.
 
-So the task process notes each inner result that is small and plain (`task/progress.py`), and reports
+So the task process notes each inner result that is small and plain (`task/data/progress.py`), and reports
 it with a large result. A second run skips the steps before it. A redo from other inputs does not.
 Only plain types are looked at, as pickling a frame to learn its size would cost more than fusion saves.
 

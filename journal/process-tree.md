@@ -112,10 +112,10 @@ and not the lines that call them.
 
 | Part | Lines | What needs it |
 |---|---|---|
-| `task/seeds`, of which about 60 were in `forking` | 152 | Answers as on one machine (promise 2): a fork reseeds exactly the unseeded generators |
-| `task/draws` | 89 | The same: two tasks never silently draw the same numbers |
+| `task/process/seeds`, of which about 60 were in `forking` | 152 | Answers as on one machine (promise 2): a fork reseeds exactly the unseeded generators |
+| `task/data/draws` | 89 | The same: two tasks never silently draw the same numbers |
 | `task/live/kinds` and `watch`, beyond the release's | 60 | The same: one task's change to a hot value reaches no other |
-| `task/code`, beyond the release's | 47 | An upload hides an installed module only from its own user |
+| `task/uploads/code`, beyond the release's | 47 | An upload hides an installed module only from its own user |
 | Running, halting and cutting [tiles](tiles.md) | ~71 | The rate of tasks on millions of them |
 | `task/scratch`, and letting go of inputs early | 64 + ~18 | A [skewed join](skew.md) within the cap (promise 3) |
 | `task/live/indexes` | 61 | A lookup table is hashed once, and not by every task |

@@ -44,7 +44,7 @@ The plan was to delete every check along with the guess. These stayed, since eac
 | The error for servers whose requests can't be read | The same, under one key |
 | Shared locks | Updates under a plugin's own lock are lost |
 | Sparing exit handlers' removals | A scratch folder that results name is emptied when its process is replaced |
-| `task/rows.py`, a digest with no names or bytecode | Either `close` only warns of lost rows, or it raises after every cancelled task of any plugin with a teardown |
+| `task/plugins/rows.py`, a digest with no names or bytecode | Either `close` only warns of lost rows, or it raises after every cancelled task of any plugin with a teardown |
 
 The wrong guess was that a repeat's worst outcome is an overwritten file. Hooks that run during a job also
 [undo tasks' work](bugs/repeated-hooks-undo-tasks-work.md), so those that no scope asked for may delete nothing. Failing any task

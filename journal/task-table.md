@@ -66,7 +66,7 @@ Python, so another counts the tasks that a turn moves.
 200 users cost 61 µs a task. Each had about as many parts as there were workers, so its runs were one
 task long, and its table went to every worker. And the burst of 32 urgent tasks, meant for small jobs,
 was more than a user's whole share. Now a run is sized by the slots that its user can get, a job of over
-1,000 tasks has no burst, and large frames are read in turn (`runtime/bulk.py`). With the steps above
+1,000 tasks has no burst, and large frames are read in turn (`runtime/scheduler/bulk.py`). With the steps above
 that gave 21 µs, a seventh of the copies for each task, and a longest stall of 0.44 s in place of 2.1.
 Long runs made turns at the lanes so rare that a user with nothing out went unserved, so each cycle
 now puts the neediest first. Small jobs still took 1.7 to 2.6 s at the 99th percentile, against a goal of

@@ -26,11 +26,10 @@ from slackwater.core.replicas.interface import (
     Suggestion,
     View,
 )
-from slackwater.core.scheduler import chores
-from slackwater.core.scheduler import tuning as scheduler_tuning
-from slackwater.core.scheduler.again import rescue
+from slackwater.core.scheduler.base import chores
+from slackwater.core.scheduler.base import tuning as scheduler_tuning
 from slackwater.core.scheduler.placement import tuning
-from slackwater.core.scheduler.running import saving, transitions
+from slackwater.core.scheduler.tasks import rescue, saving, transitions
 from slackwater.core.state import history, keymap
 from slackwater.protocol.clients import Unpublish
 

@@ -17,7 +17,7 @@ from simulator.told import Told
 from simulator.transfers import Transfer
 from simulator.work import LEAST_SIZE, Habits, Task, checksum_of, tiny_bytes
 from slackwater.config.limits import MAX_BATCH_TASKS
-from slackwater.core.scheduler.serving.questions import INTERNAL_ERROR
+from slackwater.core.scheduler.clients.questions import INTERNAL_ERROR
 from slackwater.protocol import clients as link
 from slackwater.protocol.base import COUNTER_BITS, Cause, Failure, Ping, basis_of, session_of
 

@@ -7,7 +7,7 @@ from typing import TypeVar
 
 from simulator.clock import Process
 from simulator.network import Network
-from slackwater.core.scheduler.recovering.succession import LEASE_SECONDS, Seen
+from slackwater.core.scheduler.leadership.succession import LEASE_SECONDS, Seen
 from slackwater.core.state.stored import Head
 
 T = TypeVar("T")

@@ -14,7 +14,7 @@ from simulator.work import Task
 from slackwater.core.worker import events
 from slackwater.core.worker.effects import Copy, Gather, Redirect
 from slackwater.protocol.exchanges import NOWHERE, Blocks, Holders, MeasureSections, SectionSizes
-from slackwater.runtime.spill import LEAST_TIMED_RANGE
+from slackwater.runtime.worker.spill.file import LEAST_TIMED_RANGE
 
 if TYPE_CHECKING:
     from simulator.worker import Worker

@@ -12,8 +12,8 @@ from typing import TYPE_CHECKING
 
 from simulator.clock import Violation
 from simulator.work import checksum_of
-from slackwater.core.scheduler import chores as slices
-from slackwater.core.scheduler.again.descent import DISPUTED
+from slackwater.core.scheduler.base import chores as slices
+from slackwater.core.scheduler.tasks.descent import DISPUTED
 from slackwater.core.state import records
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.worker.holdings import COPY_BOOKKEEPING

@@ -12,9 +12,9 @@ from dataclasses import dataclass, field, replace
 from random import Random
 
 from simulator.clock import Violation
-from slackwater.core.scheduler.recovering import roll_call
-from slackwater.core.scheduler.recovering.ancestry import Ancestry
-from slackwater.core.scheduler.recovering.succession import Seen, Step, Term, next_step
+from slackwater.core.scheduler.leadership import roll_call
+from slackwater.core.scheduler.leadership.ancestry import Ancestry
+from slackwater.core.scheduler.leadership.succession import Seen, Step, Term, next_step
 from slackwater.core.state.stored import Head
 from slackwater.protocol.standby import Peer
 

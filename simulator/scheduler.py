@@ -18,8 +18,8 @@ from simulator.promises import SchedulerWatch
 from simulator.transfers import Transfer
 from simulator.work import checksum_of
 from simulator.worker import Worker
-from slackwater.core.scheduler import events
-from slackwater.core.scheduler.chores import Chore
+from slackwater.core.scheduler.base import events
+from slackwater.core.scheduler.base.chores import Chore
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.core.state import records

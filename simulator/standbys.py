@@ -13,11 +13,11 @@ from msgspec.structs import replace
 from simulator.clock import Process, Violation
 from simulator.network import Socket
 from simulator.scheduler import Journal, Scheduler, replayed
-from slackwater.core.scheduler import events
+from slackwater.core.scheduler.base import events
+from slackwater.core.scheduler.leadership import succession
+from slackwater.core.scheduler.leadership.ancestry import ACKNOWLEDGED, Ancestry, replacing
+from slackwater.core.scheduler.leadership.succession import BEAT_SECONDS, Seen, Step, Term
 from slackwater.core.scheduler.machine import SchedulerMachine
-from slackwater.core.scheduler.recovering import succession
-from slackwater.core.scheduler.recovering.ancestry import ACKNOWLEDGED, Ancestry, replacing
-from slackwater.core.scheduler.recovering.succession import BEAT_SECONDS, Seen, Step, Term
 from slackwater.core.state.stored import Head, Row, Shelf
 from slackwater.protocol.base import Ping
 from slackwater.protocol.standby import Commit, FromStandby, Marked, Rows, Stored, ToStandby

@@ -88,7 +88,7 @@ class Store:
 
 
 class Depositing:
-    """One Deposit, as `runtime.depositing` carries it out."""
+    """One Deposit, as `runtime.worker.transfer.depositing` carries it out."""
 
     def __init__(self, worker: Worker, order: Deposit) -> None:
         self._worker, self._order = worker, order

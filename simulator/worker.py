@@ -34,7 +34,7 @@ from slackwater.protocol.exchanges import MeasureSections
 from slackwater.protocol.memory import FromGate
 from slackwater.protocol.slots import FromSlot, Outcome
 from slackwater.protocol.store import Deposit
-from slackwater.runtime.senders import Senders
+from slackwater.runtime.worker.transfer.senders import Senders
 from slackwater.system.packing import PIECE_BYTES
 
 if TYPE_CHECKING:

@@ -6,7 +6,7 @@ Status: fixed
 - **Showed as:** The only holder of an unseeded result was frozen for 42 s. A call failed with
   `ResultDiverged`, and a fired task never ran.
 - **Cause:** Absence was judged by a fixed time.
-- **Fix:** `core/scheduler/recovering/absences.py` waits until the worker is back, its process is seen to have
+- **Fix:** `core/scheduler/tasks/absences.py` waits until the worker is back, its process is seen to have
   ended, another has its name or address, or an operator runs `retire --gone`. Each worker has a row
   in the journal, so the wait outlives a restart. `status` names it.
 - **Cost:** If a machine vanishes with such a result, what needs it waits for an operator. The state

@@ -10,7 +10,7 @@ Status: fixed
   child was deserted, given 60 s to finish its file, and forgotten, which took it off its parent's
   list. And a worker started a crashed or ousted parent again without asking the scheduler.
 - **Fix:** A forgotten child stays on the list while its run, or a child of its own, may go on, and
-  is then stopped as if cancelled (`core/scheduler/again/offspring.py`). A worker restarts a task that
+  is then stopped as if cancelled (`core/scheduler/tasks/offspring.py`). A worker restarts a task that
   had a client only when the scheduler answers its `Restarting`. It keeps the task meanwhile, as
   giving it back would lose the count of restarts and what was learnt of its memory.
 - **Cost:** Such a restart takes a round trip, and up to 5 s more if a child is writing a file. One

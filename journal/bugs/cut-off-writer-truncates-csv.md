@@ -7,7 +7,7 @@ Status: fixed
   then opened a finished file again, and was interrupted when the link healed, leaving part of the
   rows.
 - **Cause:** Tasks ran on with no link and no limit, while the scheduler started them elsewhere.
-- **Fix:** Tasks run under a lease (`core/worker/lease.py`, `core/scheduler/again/strays.py`). It counts
+- **Fix:** Tasks run under a lease (`core/worker/lease.py`, `core/scheduler/tasks/strays.py`). It counts
   from when the worker asked, so the clocks need not agree. The guard stops a tree whose lease has
   lapsed. The scheduler starts the task elsewhere only after that, and kills a superseded run
   without unwinding. It never adopts one, nor takes its first result, since the later run may have

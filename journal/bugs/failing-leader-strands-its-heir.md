@@ -8,7 +8,7 @@ Status: fixed
   old leader's answer for as long as that disk fails, and no one leads. On 0.3 it took over at once.
 - **Cause:** `Term.beat` hands over to a standby that `brought` the marked write. That one has had
   no snapshot, which waits for the leader's disk, so it called the roll. The old leader has started
-  again, and answers nothing while `_open_journal` in `runtime/scheduler_start.py` waits for its disk.
+  again, and answers nothing while `_open_journal` in `runtime/scheduler/start.py` waits for its disk.
 - **Fix:** The leader vouches at once for a standby that brings the marked write and that its disk
   already names as a rival. That one then believes etcd, as after a snapshot. The leader hands over
   to no other standby that has had no snapshot.

@@ -8,7 +8,7 @@ Status: fixed
   nothing says so. The default count falls too if `slots` or `memory_limit` is raised.
 - **Cause:** `cli/groups.py` looks only for the folders of the indexes that it starts.
 - **Fix:** Before its workers start, `nodes` appends each further file of its own to one of theirs
-  (`runtime/merging.py`), and then removes it. Files under another `--name` are left alone, as they
+  (`runtime/worker/spill/merging.py`), and then removes it. Files under another `--name` are left alone, as they
   may be another cluster's.
 - **Cost:** Such a start copies those results first, and needs the room for one file twice.
 - **Test:**

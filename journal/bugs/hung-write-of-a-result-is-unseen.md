@@ -6,7 +6,7 @@ Status: fixed
 - **Showed as:** A result of 140 MiB went straight to the disk of a worker of 256 MiB, and that disk
   hung. After 60 s the task had not moved to an idle worker, and `status` showed both as running.
 - **Cause:** `Hangs` watches only the worker's own reads and writes. The task process writes such a
-  result itself (`SpillFile.write` in `task/outputs.py`), and `WRITES_HUNG` hands back only tasks
+  result itself (`SpillFile.write` in `task/data/outputs.py`), and `WRITES_HUNG` hands back only tasks
   that wait for memory.
 - **Fix:** A task process counts its calls to the spill disk on the gate's page, a MiB at a time.
   After 20 s in one, its task is handed back, and the worker stays paused until a write of its own

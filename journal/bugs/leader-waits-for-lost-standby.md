@@ -7,7 +7,7 @@ Status: fixed
   `status` shows no standby in step. Within the next 30 s the leader is restarted, or pauses for 5 s
   and loses its lease. No one leads again until the standby is back or the cluster is renamed. The
   manual says that it waits only for standbys in step, and 0.3 led again within 2 s.
-- **Cause:** `Heirs.joined` in `core/scheduler/recovering/roll_call.py` kept a standby as a rival for as long
+- **Cause:** `Heirs.joined` in `core/scheduler/leadership/roll_call.py` kept a standby as a rival for as long
   as its link was open, and `Term.beat` closes a silent link only after `LOST_BEATS`. The leader went
   on sending it writes meanwhile, so it could not be sure that the standby lacked the marked one.
 - **Fix:** When the leader stops waiting for a silent standby, it holds back that link's writes and

@@ -7,7 +7,7 @@ Status: fixed
   takes over and acknowledges a write. etcd is then restored, and the first is started on an empty
   folder, as the log advises. If the old standby starts before the last leader, it leads, and a
   variable has its old value. The manual says that they may start in any order.
-- **Cause:** a standby noted only its leader as a rival (`Standby._copy` in `runtime/standby.py`). It
+- **Cause:** a standby noted only its leader as a rival (`Standby._copy` in `runtime/scheduler/failover/standby.py`). It
   learnt of other standbys from that leader's answer, and an empty folder's answer names none.
 - **Fix:** The leader sends its standbys the list of its other standbys, with the snapshot and at
   each change, and they note those as rivals too. One that joins after a standby has stopped is

@@ -7,7 +7,7 @@ Status: fixed
   her kept quota, it fails with `ClusterFull` for every reader, and still does once the quota is
   lifted. It takes either a quota that was lowered after publishing, or none of that: she keeps 81
   MB of 100, and the lost 1 MB result is made from a 30 MB input.
-- **Cause:** `core/scheduler/serving/kept_quota.py` admits a recomputation like new work, though kept
+- **Cause:** `core/scheduler/tasks/kept_quota.py` admits a recomputation like new work, though kept
   results are promised never to be taken; the failure is then journalled like a task's own.
 - **Fix:** No quota holds back a task that has been made before. It still waits if the workers have
   no room.

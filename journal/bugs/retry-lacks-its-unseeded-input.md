@@ -7,7 +7,7 @@ Status: fixed
   other. `retry` of the first then fails with `ResultDiverged`, which says that the step was lost.
 - **Cause:** A task that fails lets its inputs go, though its future is held. The retry makes them
   again, and they come out differently.
-- **Fix:** A failed task keeps its shared inputs (`core/scheduler/again/retries.py`), and the retry gives them up unless a result that must stand came of them. That is the second attempt below. What ruled it out, a download that must run again, is now marked `repeatable`.
+- **Fix:** A failed task keeps its shared inputs (`core/scheduler/tasks/retries.py`), and the retry gives them up unless a result that must stand came of them. That is the second attempt below. What ruled it out, a download that must run again, is now marked `repeatable`.
 - **Earlier:** Built, and not kept: a failed task held its inputs, up to a 32nd of the cluster's room. The
   test passed, but a retry after the user had mended a file then took the stale input and failed again,
   which is the commoner use. `test_a_retry_reads_an_input_afresh_once_its_file_has_been_mended` guards that.

@@ -6,7 +6,7 @@ Status: fixed
 - **Showed as:** After `user revoke`, a published result whose task uses a `Lock`, a
   `SerializableLock` or `worker_client` fails with `TurnedAway` for every reader, if it was still
   running or a lost worker has it made again. Version 0.3 made it.
-- **Cause:** `Clients.accepts` and `Clients.revoked` (`core/scheduler/serving/clients.py`) refuse and end
+- **Cause:** `Clients.accepts` and `Clients.revoked` (`core/scheduler/clients/clients.py`) refuse and end
   every client in a revoked user's tasks, even tasks that a published name still needs.
 - **Fix:** A client in a revoked user's task is admitted while others still want her tasks.
 - **Cost:** none

@@ -13,7 +13,7 @@ Status: fixed
   stray that nothing waits for. `Strays._is_unwanted` and `Lifecycle._release_running` stop a run
   at its client's end, even if its task had finished before.
 - **Fix:** An original that returns is put on record, but is ready only once a second run that may
-  have begun has finished (`core/scheduler/again/reruns.py`). One that was killed is run again. A client's
+  have begun has finished (`core/scheduler/tasks/reruns.py`). One that was killed is run again. A client's
   end does not stop the second run of a task that has finished before.
 - **Cost:** The job waits for that run: at most 60 s and ten times the task's usual time, since a
   second run may wait for ever for what the first one took. Past that the original is used, and the

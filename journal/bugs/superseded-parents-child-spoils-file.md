@@ -12,7 +12,7 @@ Status: fixed
   parent starts again.
 - **Fix:** Each task names the task that submitted it. Before a run that never ended is replaced,
   its children and theirs are released and stopped, and the new run waits until they have ended
-  (`core/scheduler/again/offspring.py`). Children that were fired and forgotten, or that others want, are
+  (`core/scheduler/tasks/offspring.py`). Children that were fired and forgotten, or that others want, are
   spared.
 - **Cost:** The new run starts up to 5 s later, as its children unwind.
 - **Test:** `tests/cluster/test_rewritten_files.py::test_a_child_of_a_superseded_run_does_not_touch_a_finished_file`

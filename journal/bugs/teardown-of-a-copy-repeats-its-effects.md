@@ -6,7 +6,7 @@ Status: open
 - **Showed as:** A teardown wrote `_SUCCESS` while the job went on. One that saves a spool through `cat`, or rows that `setup` made,
   saved them once for each task process. Release 0.5 did so only if the teardown read something that tasks could add to.
 - **Cause:** With no scope, a task process tears its copy down if that *may* have changed. That includes any plugin with a native
-  object or over 2,000 objects, and any whose tasks import a module of the user's (task/rows.py).
+  object or over 2,000 objects, and any whose tasks import a module of the user's (task/plugins/rows.py).
 - **Fix:** In part: removals are put off, and [a spool that Python reads](inherited-teardowns-each-save-a-spool.md) raises.
   Declare `scope = "worker"`.
 - **Next step:** Compare a module with its state just after its import, and let a large object's pages show whether it was written.

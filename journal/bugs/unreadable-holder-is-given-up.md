@@ -6,7 +6,7 @@ Status: fixed
 - **Showed as:** A connected worker has the only copy of a result that can't be made again, and its
   port is blocked or its disk fails its reads. After five minutes, tasks that need it get `DataLost`
   or `ResultDiverged`. The copy is kept, and can be used once it is readable.
-- **Cause:** `HOPELESS_SECONDS` ends the wait, in `core/scheduler/fleet/reachability.py` and
+- **Cause:** `HOPELESS_SECONDS` ends the wait, in `core/scheduler/workers/reachability.py` and
   `absences.py`.
 - **Fix:** No time ends the wait. `status` names it, and `retire --gone` ends it for a connected
   worker too. A worker lists the copies that it has set aside on each new link, and reports one that

@@ -82,7 +82,8 @@ def test_no_scheduler_gets_one_line(capsys):
 
 def test_a_worker_imports_nothing_heavy():
     script = (
-        "import sys, slackwater.cli.servers, slackwater.deploy.scratch, slackwater.runtime.worker\n"
+        "import sys, slackwater.cli.servers, slackwater.deploy.scratch\n"
+        "import slackwater.runtime.worker.main\n"
         "print(*{name.partition('.')[0] for name in sys.modules})"
     )
     loaded = set(subprocess.check_output([sys.executable, "-c", script], text=True).split())

@@ -2,7 +2,7 @@
 
 from types import SimpleNamespace
 
-from slackwater.client import session as sessions
+from slackwater.client.session import state as sessions
 from slackwater.protocol.coordination import Append, Coordinate, Item, Read, receipt_number
 
 

@@ -15,7 +15,7 @@ import numpy as np
 import pytest
 
 from slackwater import Client, ClusterError, Variable, get_client, get_worker, wait
-from slackwater.core.scheduler.tuning import RETURN_SECONDS
+from slackwater.core.scheduler.base.tuning import RETURN_SECONDS
 from slackwater.net import scheduler_file
 from tests.cluster.fleet import TOKEN, given_up, holders
 from tests.deploy.processes import eventually, free_port

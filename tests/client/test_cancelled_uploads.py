@@ -3,8 +3,8 @@
 import asyncio
 from types import SimpleNamespace
 
-from slackwater.client import link
-from slackwater.client.transfers import Transfers
+from slackwater.client.session import link
+from slackwater.client.session.transfers import Transfers
 from slackwater.protocol.clients import Release
 
 

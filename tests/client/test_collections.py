@@ -14,7 +14,7 @@ import pytest
 import xarray as xr
 
 from slackwater import Client, futures_of, wait
-from slackwater.client.holds import Holds
+from slackwater.client.session.holds import Holds
 from slackwater.protocol.base import Cause, Failure
 
 

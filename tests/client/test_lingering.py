@@ -1,7 +1,7 @@
 """A dropped tiny result is released a moment late, but before anyone can look for it."""
 
-from slackwater.client.outgoing import UNNUMBERED
-from slackwater.client.session import MOST_LINGERING, Session
+from slackwater.client.session.outgoing import UNNUMBERED
+from slackwater.client.session.state import MOST_LINGERING, Session
 from slackwater.protocol.clients import Ask, Collect, Release, Value, Want
 
 

@@ -15,7 +15,9 @@ from tests.deploy.processes import eventually
 
 def test_cancel_reaches_calls_that_were_made_before_it(fleet, monkeypatch):
     """An operator cancels the job of a loop of `submit` calls, some of which have not arrived."""
-    monkeypatch.setattr("slackwater.client.job_numbers.CALLS_GAP_SECONDS", 3600)  # so one job
+    monkeypatch.setattr(
+        "slackwater.client.session.job_numbers.CALLS_GAP_SECONDS", 3600
+    )  # so one job
     operator = fleet.start(workers=0)
     operator.ask("set_user", name="ann", state_quota=1_000_000)  # which holds the rest back
     ann = fleet.client(name="ann")

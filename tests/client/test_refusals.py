@@ -9,7 +9,7 @@ import pytest
 from client.scripted import TOKEN, Scripted
 
 from slackwater import Client, ClusterError, ClusterFull, Queue, Variable, fire_and_forget
-from slackwater.client import link
+from slackwater.client.session import link
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import (
     Ack,

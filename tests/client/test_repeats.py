@@ -11,7 +11,7 @@ import pytest
 from client.scripted import TOKEN, Scripted
 
 from slackwater import Client
-from slackwater.client.transfers import Transfers
+from slackwater.client.session.transfers import Transfers
 from slackwater.protocol.clients import Submit
 from slackwater.serialization import deserialize
 from tests.cluster.rig import eventually

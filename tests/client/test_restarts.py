@@ -11,8 +11,8 @@ import numpy as np
 import pytest
 
 from slackwater import Client, LocalCluster, SessionLost
-from slackwater.runtime.disk import Disk
-from slackwater.runtime.literals import Literals
+from slackwater.runtime.scheduler.state.disk import Disk
+from slackwater.runtime.scheduler.state.literals import Literals
 
 
 def when_there(path):

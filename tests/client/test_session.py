@@ -23,8 +23,8 @@ from slackwater import (
     SessionLost,
     wait,
 )
-from slackwater.client import link
-from slackwater.client import session as sessions
+from slackwater.client.session import link
+from slackwater.client.session import state as sessions
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import (
     FROM_CLIENT,

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from slackwater.core.scheduler.fleet.leases import is_rebooted
+from slackwater.core.scheduler.base.leases import is_rebooted
 from slackwater.protocol.coordination import Process
 from tests.cluster.fleet import given_up
 from tests.cluster.test_truces import Beats

@@ -12,7 +12,7 @@ import pyarrow
 import pytest
 
 from slackwater import Client, get_client
-from slackwater.task.settings import Settings
+from slackwater.task.process.settings import Settings
 from tests.cluster.rig import MIB, Rig, eventually
 
 

@@ -3,12 +3,14 @@
 from types import SimpleNamespace
 
 from slackwater.config.limits import MIB
-from slackwater.runtime.rates import Rate
+from slackwater.runtime.worker.rates import Rate
 
 
 def test_a_write_that_is_overdue_counts_before_it_ends(monkeypatch):
     now, rate = 0.0, Rate()
-    monkeypatch.setattr("slackwater.runtime.rates.time", SimpleNamespace(monotonic=lambda: now))
+    monkeypatch.setattr(
+        "slackwater.runtime.worker.rates.time", SimpleNamespace(monotonic=lambda: now)
+    )
     rate.add(8 * MIB, 1 / 128)
     with rate.awaiting(8 * MIB, now):
         now = 2.0

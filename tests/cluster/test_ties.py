@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from slackwater.runtime.ties import tied
+from slackwater.runtime.worker.ties import tied
 from tests.deploy.processes import descendants, eventually, is_running, signal_all
 
 

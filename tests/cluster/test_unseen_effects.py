@@ -9,7 +9,7 @@ import dask
 import pytest
 
 from slackwater import ResultDiverged, wait
-from slackwater.core.scheduler.again.descent import NOTHING
+from slackwater.core.scheduler.tasks.descent import NOTHING
 from slackwater.serialization import serialize_result
 from tests.deploy.processes import eventually
 

@@ -9,7 +9,7 @@ import xxhash
 from msgspec.msgpack import Decoder
 
 from slackwater import ClusterFull
-from slackwater.client import link
+from slackwater.client.session import link
 from slackwater.config.limits import MIB
 from slackwater.net.channel import framed
 from slackwater.net.links import Purpose, connect

@@ -15,7 +15,7 @@ import pytest
 from core.desk import Desk
 
 from slackwater import DataLost, ResultDiverged, wait
-from slackwater.core.scheduler.events import WorkerSpoke
+from slackwater.core.scheduler.base.events import WorkerSpoke
 from slackwater.protocol import workers
 from slackwater.protocol.base import basis_of
 from tests.cluster.fleet import given_up

@@ -8,7 +8,7 @@ import zlib
 import pytest
 
 from slackwater import Client, LocalCluster, wait
-from slackwater.runtime.catalogue import Catalogue
+from slackwater.runtime.worker.spill.catalogue import Catalogue
 from tests.cluster.rig import MIB, eventually
 
 SIZES = [50, 900, 3_000, 15_000, 100_000, 5 * MIB]

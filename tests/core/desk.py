@@ -9,7 +9,7 @@ import msgspec
 from simulator.scheduler import Journal
 from slackwater.config.limits import GIB
 from slackwater.config.settings import SchedulerSettings
-from slackwater.core.scheduler import events
+from slackwater.core.scheduler.base import events
 from slackwater.core.scheduler.machine import TICK_SECONDS, SchedulerMachine
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import COUNTER_BITS

@@ -1,7 +1,7 @@
 """Uploads that are ahead of their Submit, and whose room they take."""
 
 from slackwater.config.limits import MIB
-from slackwater.core.scheduler.serving.arrivals import Arrivals
+from slackwater.core.scheduler.clients.arrivals import Arrivals
 from slackwater.protocol.transfers import Put
 from tests.core.desk import Desk
 

@@ -5,10 +5,10 @@ import random
 import pytest
 from msgspec.msgpack import decode, encode
 
-from slackwater.core.scheduler import chores, events
+from slackwater.core.scheduler.base import chores, events
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.core.scheduler.placement import tuning
-from slackwater.core.scheduler.running import transitions
+from slackwater.core.scheduler.tasks import transitions
 from slackwater.core.state import history
 from slackwater.core.state.records import WAITING
 from slackwater.core.worker.lingering import Lingering

@@ -4,7 +4,7 @@ import pytest
 from core.graph_rig import Rig, state
 
 from slackwater.config.limits import MIB
-from slackwater.core.scheduler.events import WorkerSpoke
+from slackwater.core.scheduler.base.events import WorkerSpoke
 from slackwater.protocol.base import Cause
 from slackwater.protocol.clients import Options
 from slackwater.protocol.tasks import Done

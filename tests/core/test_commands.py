@@ -4,8 +4,8 @@ import msgspec
 import pytest
 
 from slackwater.config.limits import MIB
-from slackwater.core.scheduler import events
-from slackwater.core.scheduler.serving.reports import Reports
+from slackwater.core.scheduler.base import events
+from slackwater.core.scheduler.clients.reports import Reports
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Rejected
 from slackwater.protocol.clients import Ack, Literal, Options, Publish, Release, Want

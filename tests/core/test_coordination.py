@@ -7,7 +7,7 @@ from collections import Counter
 import msgspec
 import pytest
 
-from slackwater.core.scheduler import events
+from slackwater.core.scheduler.base import events
 from slackwater.core.scheduler.naming.coordination import SILENT_SECONDS
 from slackwater.core.scheduler.naming.names import FIRST_WITNESSES, RETELL_SECONDS
 from slackwater.protocol import coordination as steps

@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from slackwater.core.scheduler import events
+from slackwater.core.scheduler.base import events
 from slackwater.core.state.stored import Shelf
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import TASK_TICKET, Cause, Output, basis_of, session_of

@@ -3,7 +3,7 @@
 import pytest
 from core.desk import Desk
 
-from slackwater.core.scheduler import events
+from slackwater.core.scheduler.base import events
 from slackwater.protocol import workers
 from slackwater.protocol.base import Cause, basis_of
 from slackwater.protocol.coordination import Process

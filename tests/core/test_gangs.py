@@ -3,8 +3,8 @@
 import pytest
 from core.desk import Desk
 
-from slackwater.core.scheduler.events import Closed, WorkerSpoke
-from slackwater.core.scheduler.tuning import RETURN_SECONDS
+from slackwater.core.scheduler.base.events import Closed, WorkerSpoke
+from slackwater.core.scheduler.base.tuning import RETURN_SECONDS
 from slackwater.core.state.records import RUNNING
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Options, Retry

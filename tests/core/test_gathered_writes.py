@@ -4,8 +4,8 @@ from concurrent.futures import Future
 
 import pytest
 
-from slackwater.client.outgoing import UNNUMBERED
-from slackwater.client.session import Session
+from slackwater.client.session.outgoing import UNNUMBERED
+from slackwater.client.session.state import Session
 from slackwater.protocol.clients import Ack, Release
 from tests.core.desk import Desk
 

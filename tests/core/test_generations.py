@@ -4,7 +4,7 @@ import pytest
 from core.graph_rig import Rig, copy_of, holders, sent, state
 from msgspec.structs import replace
 
-from slackwater.core.scheduler.tuning import FAILED_RELAY_SECONDS, RETURN_SECONDS
+from slackwater.core.scheduler.base.tuning import FAILED_RELAY_SECONDS, RETURN_SECONDS
 from slackwater.protocol.base import Cause
 from slackwater.protocol.clients import Collected
 from slackwater.protocol.workers import Damaged, Fetched

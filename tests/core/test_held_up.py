@@ -1,6 +1,6 @@
 """An exchange's tasks leave a worker that can't get to them."""
 
-from slackwater.core.scheduler.tuning import FAILED_RELAY_SECONDS
+from slackwater.core.scheduler.base.tuning import FAILED_RELAY_SECONDS
 from slackwater.protocol import exchanges, workers
 from tests.core import graph_rig
 from tests.core.test_placement import Scene, sent

@@ -7,7 +7,7 @@ from core.desk import Desk, FollowedDesk
 
 from slackwater.config.limits import GIB, KIB, MIB
 from slackwater.config.settings import SchedulerSettings
-from slackwater.core.scheduler import events
+from slackwater.core.scheduler.base import events
 from slackwater.core.state import job_search
 from slackwater.core.state.past_jobs import DAY, HOUR, LEAST_BYTES, SHORTAGE_BYTES, PastJobs
 from slackwater.core.state.stored import EXPENDABLE, Shelf, StoredJob

@@ -5,7 +5,7 @@ import time
 import pytest
 from core.desk import Desk
 
-from slackwater.core.scheduler.events import Closed
+from slackwater.core.scheduler.base.events import Closed
 from slackwater.protocol.workers import Held
 
 MOST_HELD = 3_000_000  # a whole night's results, if they are small

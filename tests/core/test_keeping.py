@@ -5,8 +5,8 @@ import copy
 import pytest
 
 from slackwater.config.limits import INLINE_BYTES, KIB, MIB
-from slackwater.core.scheduler import tuning
-from slackwater.core.scheduler.events import Closed, Copied, DiskState, WorkerSpoke
+from slackwater.core.scheduler.base import tuning
+from slackwater.core.scheduler.base.events import Closed, Copied, DiskState, WorkerSpoke
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.stamps import Stamps

@@ -3,7 +3,7 @@
 import pytest
 
 from slackwater.config.limits import KIB, MIB
-from slackwater.core.scheduler.events import Copied, DiskState
+from slackwater.core.scheduler.base.events import Copied, DiskState
 from slackwater.protocol import clients
 
 from .desk import Desk

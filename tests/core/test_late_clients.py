@@ -3,7 +3,7 @@
 import pytest
 
 from slackwater.config.limits import MIB
-from slackwater.core.scheduler.events import WorkerSpoke
+from slackwater.core.scheduler.base.events import WorkerSpoke
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import basis_of
 

@@ -3,7 +3,7 @@
 import pytest
 
 from slackwater.config.limits import MIB
-from slackwater.core.scheduler import events
+from slackwater.core.scheduler.base import events
 from slackwater.core.scheduler.naming.coordination import SILENT_SECONDS
 from slackwater.protocol import coordination as steps
 from slackwater.protocol.base import Cause

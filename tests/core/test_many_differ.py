@@ -9,7 +9,7 @@ from itertools import count, pairwise
 import pytest
 from core.graph_rig import Rig, sent, state
 
-from slackwater.core.scheduler import chores
+from slackwater.core.scheduler.base import chores
 from slackwater.protocol.base import Cause
 from slackwater.protocol.workers import Damaged, Done, Run
 

@@ -4,8 +4,8 @@ import pytest
 
 from slackwater import Future
 from slackwater.config.limits import MIB
-from slackwater.core.scheduler import events
-from slackwater.core.scheduler.recovering.culprits import culprit_of
+from slackwater.core.scheduler.base import events
+from slackwater.core.scheduler.leadership.culprits import culprit_of
 from slackwater.protocol import clients, workers
 from tests.core.desk import Desk
 

@@ -3,7 +3,7 @@
 import pytest
 
 from slackwater.config.limits import GIB
-from slackwater.core.scheduler.events import Closed, DiskState, WorkerSpoke
+from slackwater.core.scheduler.base.events import Closed, DiskState, WorkerSpoke
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.tasks import Recorded

@@ -1,6 +1,6 @@
 """A task that is marked `once`, and whose worker is lost."""
 
-from slackwater.core.scheduler.events import Closed, ProcessEnded
+from slackwater.core.scheduler.base.events import Closed, ProcessEnded
 from slackwater.protocol.clients import Options, Retry
 from slackwater.protocol.coordination import Process
 from tests.core.desk import Desk

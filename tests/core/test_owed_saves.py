@@ -3,8 +3,8 @@
 import pytest
 
 from slackwater.config.limits import KIB
-from slackwater.core.scheduler import tuning
-from slackwater.core.scheduler.events import Closed, Copied
+from slackwater.core.scheduler.base import tuning
+from slackwater.core.scheduler.base.events import Closed, Copied
 from slackwater.protocol import clients, workers
 
 from .desk import TICK_SECONDS, Desk

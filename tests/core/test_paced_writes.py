@@ -1,6 +1,6 @@
 import pytest
 
-from slackwater.core.scheduler.events import ClientSpoke, WorkerSpoke
+from slackwater.core.scheduler.base.events import ClientSpoke, WorkerSpoke
 from slackwater.protocol import clients, workers
 from tests.scenarios.test_slices import Driver
 

@@ -4,8 +4,8 @@ import pytest
 from core.desk import Desk
 
 from slackwater.config.limits import MIB
-from slackwater.core.scheduler import events
-from slackwater.core.scheduler.tuning import LAST_WORKERS_SECONDS, RETURN_SECONDS
+from slackwater.core.scheduler.base import events
+from slackwater.core.scheduler.base.tuning import LAST_WORKERS_SECONDS, RETURN_SECONDS
 from slackwater.core.state.records import RUNNING
 from slackwater.protocol.base import Cause, basis_of
 from slackwater.protocol.clients import Cancel, Delivered, Detach, Release, SeenFinished, Submit

@@ -3,7 +3,7 @@
 import pytest
 
 from slackwater.config.limits import MIB, MOST_CRASHES
-from slackwater.core.scheduler.events import Closed, WorkerSpoke
+from slackwater.core.scheduler.base.events import Closed, WorkerSpoke
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Cause, Failure
 

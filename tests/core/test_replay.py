@@ -7,9 +7,9 @@ import sys
 import pytest
 from core.desk import Desk, FollowedDesk
 
-from slackwater.core.scheduler import events
+from slackwater.core.scheduler.base import events
 from slackwater.core.scheduler.durable import Durable
-from slackwater.core.scheduler.running.batches import Batches
+from slackwater.core.scheduler.tasks.batches import Batches
 from slackwater.core.state import facts
 from slackwater.protocol.base import Cause
 from slackwater.protocol.clients import Options, Retry

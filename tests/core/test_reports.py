@@ -1,7 +1,7 @@
 """What a worker repeats on a new link, and when it may forget that."""
 
-from slackwater.client.output import Printer
-from slackwater.core.scheduler.events import Closed, WorkerSpoke
+from slackwater.client.session.output import Printer
+from slackwater.core.scheduler.base.events import Closed, WorkerSpoke
 from slackwater.core.worker import events, printing, reports
 from slackwater.protocol import prints
 from slackwater.protocol.base import Cause, Failure, Output, ScriptEnded

@@ -7,7 +7,7 @@ from core.graph_rig import Rig, holders, sent, state
 
 from slackwater.config.limits import GIB, MIB
 from slackwater.config.settings import SettingError, WorkerSettings
-from slackwater.core.scheduler.tuning import GANG_SECONDS
+from slackwater.core.scheduler.base.tuning import GANG_SECONDS
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.workers import Erred, Health, Recall, Returned, Run, Seceded
 

@@ -5,7 +5,7 @@ from copy import deepcopy
 import msgspec
 import pytest
 
-from slackwater.core.scheduler.events import StoreAnswered, WorkerSpoke
+from slackwater.core.scheduler.base.events import StoreAnswered, WorkerSpoke
 from slackwater.observe.findings import Status, problems
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Cause, Failure, Output, Rejected

@@ -4,7 +4,7 @@ import pytest
 from core.desk import Desk
 
 from slackwater.core.replicas.tuning import ORDER_SECONDS
-from slackwater.core.scheduler.events import Closed, DiskState, Tick, WorkerSpoke
+from slackwater.core.scheduler.base.events import Closed, DiskState, Tick, WorkerSpoke
 from slackwater.protocol import workers
 from slackwater.protocol.base import basis_of
 from slackwater.protocol.clients import Options

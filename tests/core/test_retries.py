@@ -4,7 +4,7 @@ import pytest
 from core.desk import Desk
 from core.graph_rig import Rig
 
-from slackwater.core.scheduler.events import WorkerSpoke
+from slackwater.core.scheduler.base.events import WorkerSpoke
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Cause, Failure
 

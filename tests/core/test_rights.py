@@ -3,7 +3,7 @@
 import pytest
 
 from slackwater.config.limits import MIB
-from slackwater.core.scheduler import events
+from slackwater.core.scheduler.base import events
 from slackwater.core.state.facts import Begun, Fact
 from slackwater.core.state.stored import Shelf
 from slackwater.protocol import clients, questions, workers

@@ -1,8 +1,8 @@
 """Who must wait for whom, when etcd's mark may be an old one."""
 
-from slackwater.core.scheduler.recovering import roll_call
-from slackwater.core.scheduler.recovering.ancestry import Ancestry
-from slackwater.core.scheduler.recovering.roll_call import Answer, Heirs
+from slackwater.core.scheduler.leadership import roll_call
+from slackwater.core.scheduler.leadership.ancestry import Ancestry
+from slackwater.core.scheduler.leadership.roll_call import Answer, Heirs
 from slackwater.core.state.stored import Head
 from slackwater.protocol.standby import Peer
 

@@ -4,8 +4,8 @@ import pytest
 from core.desk import Desk
 
 from slackwater.config.limits import MIB
-from slackwater.core.scheduler.events import Copied, WorkerSpoke
-from slackwater.core.scheduler.running import saving
+from slackwater.core.scheduler.base.events import Copied, WorkerSpoke
+from slackwater.core.scheduler.tasks import saving
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Cause, basis_of
 

@@ -5,7 +5,7 @@ from unittest.mock import ANY
 import pytest
 
 from slackwater.config.limits import MIB
-from slackwater.core.scheduler.events import WorkerSpoke
+from slackwater.core.scheduler.base.events import WorkerSpoke
 from slackwater.core.worker.effects import End
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Options

@@ -2,7 +2,7 @@
 
 from slackwater.config.limits import GIB
 from slackwater.config.settings import SchedulerSettings
-from slackwater.core.scheduler.events import Closed, Tick, WorkerSpoke
+from slackwater.core.scheduler.base.events import Closed, Tick, WorkerSpoke
 from slackwater.core.scheduler.machine import TICK_SECONDS, SchedulerMachine
 from slackwater.protocol import workers
 from tests.core.desk import Desk

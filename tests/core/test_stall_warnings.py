@@ -1,6 +1,6 @@
 """The scheduler warns of a stall only if something is wrong."""
 
-from slackwater.core.scheduler import events
+from slackwater.core.scheduler.base import events
 from slackwater.protocol.pauses import FULL_OF_TASKS, SLOW_DISK
 from slackwater.protocol.workers import Health
 from tests.core.desk import Desk

@@ -5,7 +5,7 @@ import copy
 import pytest
 
 from slackwater.config.limits import MIB
-from slackwater.core.scheduler import events
+from slackwater.core.scheduler.base import events
 from slackwater.protocol import clients, stamps, workers
 from slackwater.protocol.base import Rejected
 from slackwater.protocol.clients import Literal, Publish, Release, Unpublish, UploadFile

@@ -2,7 +2,7 @@
 
 from core.desk import Desk
 
-from slackwater.core.scheduler.events import WorkerSpoke
+from slackwater.core.scheduler.base.events import WorkerSpoke
 from slackwater.protocol.clients import Release
 from slackwater.protocol.tasks import Done
 

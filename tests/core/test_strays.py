@@ -5,8 +5,8 @@ from unittest.mock import ANY
 import pytest
 
 from slackwater.config.limits import MIB
-from slackwater.core.scheduler.events import Closed, WorkerSpoke
-from slackwater.core.scheduler.tuning import LEASE_SHARE, LONGEST_LEASE_SECONDS
+from slackwater.core.scheduler.base.events import Closed, WorkerSpoke
+from slackwater.core.scheduler.base.tuning import LEASE_SHARE, LONGEST_LEASE_SECONDS
 from slackwater.core.state.records import Wait
 from slackwater.protocol import clients, workers
 from slackwater.protocol.tasks import Lease, Renew

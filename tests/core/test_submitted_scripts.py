@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from slackwater.config.limits import MIB
-from slackwater.core.scheduler import events
+from slackwater.core.scheduler.base import events
 from slackwater.core.scheduler.scripts import drivers, output
 from slackwater.core.state.records import RUNNING
 from slackwater.protocol import clients, workers

@@ -5,8 +5,8 @@ from copy import deepcopy
 import pytest
 
 from slackwater.core.scheduler.accounts import keeping
-from slackwater.core.scheduler.recovering.ancestry import Ancestry
-from slackwater.core.scheduler.recovering.succession import (
+from slackwater.core.scheduler.leadership.ancestry import Ancestry
+from slackwater.core.scheduler.leadership.succession import (
     LEASE_SECONDS,
     SILENT_BEATS,
     STUCK_BEATS,

@@ -2,7 +2,7 @@
 
 from core.desk import Desk
 
-from slackwater.core.scheduler.serving import questions
+from slackwater.core.scheduler.clients import questions
 
 
 def test_frequent_askers_wait_for_the_next_look_and_share_it(monkeypatch):

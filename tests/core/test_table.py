@@ -11,9 +11,9 @@ import pytest
 from core.desk import Desk
 
 from slackwater.config.settings import SchedulerSettings
-from slackwater.core.scheduler.events import WorkerSpoke
+from slackwater.core.scheduler.base.events import WorkerSpoke
 from slackwater.core.scheduler.placement.queues import Queue, priority
-from slackwater.core.scheduler.running.runs import run_of
+from slackwater.core.scheduler.tasks.runs import run_of
 from slackwater.core.state import records
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.keymap import ByKey, KeyMap

@@ -2,7 +2,7 @@
 
 import pytest
 
-from slackwater.core.scheduler.events import ClientSpoke, Closed, Tick, WorkerSpoke
+from slackwater.core.scheduler.base.events import ClientSpoke, Closed, Tick, WorkerSpoke
 from slackwater.protocol import coordination as steps
 from slackwater.protocol.base import TASK_TICKET, Ping
 from slackwater.protocol.clients import ClientHello, Goodbye

@@ -3,7 +3,7 @@
 import pytest
 
 from slackwater.config.limits import MIB
-from slackwater.core.scheduler.again.second_runs import MOST_WARNINGS
+from slackwater.core.scheduler.tasks.second_runs import MOST_WARNINGS
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Cause, Failure, Fence, Output
 from slackwater.protocol.clients import Options

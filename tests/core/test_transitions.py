@@ -6,7 +6,7 @@ import pytest
 from core.graph_rig import Rig, holders, sent, state
 
 from slackwater.config.limits import MIB
-from slackwater.core.scheduler.running import transitions
+from slackwater.core.scheduler.tasks import transitions
 from slackwater.core.state.records import DONE, QUEUED
 from slackwater.protocol.base import Cause
 from slackwater.protocol.workers import Recall, Returned

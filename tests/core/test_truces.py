@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from slackwater.core.scheduler.events import Closed, Stopping, Tick, WorkerSpoke
+from slackwater.core.scheduler.base.events import Closed, Stopping, Tick, WorkerSpoke
 from slackwater.core.state.stored import Shelf
 from slackwater.core.worker.effects import Call
 from slackwater.core.worker.lease import WARY_SECONDS, Leasing

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from slackwater.core.scheduler import events
+from slackwater.core.scheduler.base import events
 from slackwater.core.scheduler.naming.coordination import SILENT_SECONDS
 from slackwater.protocol import coordination as steps
 from slackwater.protocol.coordination import Item, Process, receipt_number

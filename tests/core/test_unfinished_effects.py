@@ -3,7 +3,7 @@
 import pytest
 
 from slackwater.config.limits import MIB
-from slackwater.core.scheduler.events import WorkerSpoke
+from slackwater.core.scheduler.base.events import WorkerSpoke
 from slackwater.core.worker import events
 from slackwater.core.worker.grants import MOST_WAIT_SECONDS
 from slackwater.protocol.base import Cause, Failure, Output

@@ -3,7 +3,7 @@
 import pytest
 
 from slackwater.core.replicas.tuning import ORDER_SECONDS
-from slackwater.core.scheduler.events import Tick
+from slackwater.core.scheduler.base.events import Tick
 
 from .desk import TICK_SECONDS, Desk
 from .test_keeping import report, say

@@ -3,8 +3,8 @@
 import pytest
 
 from slackwater.config.limits import MIB
-from slackwater.core.scheduler import tuning
-from slackwater.core.scheduler.events import Copied, DiskState
+from slackwater.core.scheduler.base import tuning
+from slackwater.core.scheduler.base.events import Copied, DiskState
 from slackwater.protocol import clients, workers
 
 from .desk import Desk

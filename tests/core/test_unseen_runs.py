@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from slackwater.config.limits import MIB
-from slackwater.core.scheduler.events import Closed, WorkerSpoke
+from slackwater.core.scheduler.base.events import Closed, WorkerSpoke
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Cause, Output
 from tests.core.desk import Desk

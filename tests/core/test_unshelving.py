@@ -5,9 +5,9 @@ from core.desk import Desk
 
 from simulator.work import checksum_of
 from slackwater.config.limits import MIB
-from slackwater.core.scheduler import tuning
-from slackwater.core.scheduler.events import Closed, Unshelved, WorkerSpoke
-from slackwater.core.scheduler.running.unshelving import READS_AT_ONCE
+from slackwater.core.scheduler.base import tuning
+from slackwater.core.scheduler.base.events import Closed, Unshelved, WorkerSpoke
+from slackwater.core.scheduler.tasks.unshelving import READS_AT_ONCE
 from slackwater.protocol.base import basis_of
 from slackwater.protocol.clients import Release
 from slackwater.protocol.workers import Done, Run

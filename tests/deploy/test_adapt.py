@@ -7,7 +7,7 @@ import pytest
 
 from slackwater import Client, Event, LocalCluster, Queue, secede
 from slackwater.config.limits import GIB, MIB
-from slackwater.core.scheduler import events
+from slackwater.core.scheduler.base import events
 from slackwater.protocol import workers
 from slackwater.protocol.clients import Options
 from tests.cluster.rig import eventually

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from slackwater import wait
-from slackwater.runtime.catalogue import is_leaving
+from slackwater.runtime.worker.spill.catalogue import is_leaving
 from tests.deploy.operating import SLACKWATER, make_counted, run, runs
 from tests.deploy.processes import descendants, eventually, is_running
 

@@ -544,7 +544,7 @@ def test_a_sick_machine_is_not_lost_and_excuses_no_error(kind):
     story.record.injected.append(Injected(fault, 0))
     story.record.outcomes.append(Outcome("c0j0", "ranks", 0, 1, 2, error="KilledWorker"))
     story.record.executions["source"] = [("finished", "a at 1"), ("finished", "b at 2")]
-    story.record.logs["scheduler"] = "WARNING slackwater.runtime.scheduler: lost: 'a': silent"
+    story.record.logs["scheduler"] = "WARNING slackwater.runtime.scheduler.main: lost: 'a': silent"
     assert story.broken() == ["error", "redone", "evicted"]
 
 

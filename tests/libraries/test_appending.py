@@ -16,7 +16,7 @@ from dask.base import get_annotations
 from dask.core import flatten, toposort
 
 from slackwater import Event
-from slackwater.client.session import Session
+from slackwater.client.session.state import Session
 from slackwater.dask_compat.writing import sql
 from slackwater.dask_compat.writing.drafts import home_of
 from slackwater.dask_compat.writing.stages import Stage

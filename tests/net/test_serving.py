@@ -8,7 +8,7 @@ from slackwater.core.worker.events import Requested
 from slackwater.net.blobs import is_coming
 from slackwater.net.bulk import Threads
 from slackwater.protocol.transfers import Get
-from slackwater.runtime.peers import Peers
+from slackwater.runtime.worker.transfer.peers import Peers
 
 
 async def test_bytes_for_other_machines_are_counted_while_a_large_copy_is_under_way(net, tls):

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from simulator import shapes, workloads
-from slackwater.core.scheduler import events
+from slackwater.core.scheduler.base import events
 from slackwater.observe.causes import main_cause
 from slackwater.observe.findings import problems, remarks
 from slackwater.observe.job_notes import notes_on
@@ -12,7 +12,7 @@ from slackwater.policy import Policy
 from slackwater.protocol import clients
 from slackwater.protocol.observing import GroupTime, Spent
 from slackwater.protocol.views import GroupReport, SlotTime, Straggler, TaskTime
-from slackwater.runtime import sightings
+from slackwater.runtime.worker import sightings
 from slackwater.system.cores import Cores
 from tests.observe.test_outlook import finished
 from tests.observe.test_true_statements import finish, report, say, started

@@ -2,7 +2,7 @@
 
 import pytest
 
-from slackwater.core.scheduler import events
+from slackwater.core.scheduler.base import events
 from slackwater.core.state.notes import MOST_ERRORS, with_error
 from slackwater.observe.causes import main_cause
 from slackwater.observe.job_notes import notes_on, obstacle_text

@@ -15,8 +15,8 @@ import pytest
 
 from slackwater import wait
 from slackwater.cli import main
-from slackwater.core.scheduler import events
 from slackwater.core.scheduler.accounts.timelines import MOST_STEPS, Timelines
+from slackwater.core.scheduler.base import events
 from slackwater.observe.causes import main_cause
 from slackwater.observe.text import size_text
 from slackwater.protocol import clients

@@ -10,7 +10,7 @@ import pytest
 from playwright.sync_api import expect
 
 from slackwater.config.limits import GIB
-from slackwater.core.scheduler import events
+from slackwater.core.scheduler.base import events
 from slackwater.observe import scripts
 from slackwater.observe.access import dashboard_key, dashboard_link, link_with_key
 from slackwater.protocol import scripts as steps

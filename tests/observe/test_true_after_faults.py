@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from slackwater.config.limits import GIB
-from slackwater.core.scheduler import events
+from slackwater.core.scheduler.base import events
 from slackwater.observe.access import dashboard_link
 from slackwater.observe.job_notes import progress_text
 from slackwater.protocol import clients

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from slackwater.config.limits import MIB
-from slackwater.core.scheduler import events
+from slackwater.core.scheduler.base import events
 from slackwater.observe.access import dashboard_link
 from slackwater.observe.causes import main_cause
 from slackwater.observe.dates import period_asked

@@ -11,7 +11,7 @@ from slackwater.core.worker.events import Unfreed
 from slackwater.core.worker.extents import Extents, whole_pages
 from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.warming import Warming
-from slackwater.runtime.arena import Arena
+from slackwater.runtime.worker.arena import Arena
 
 
 @pytest.fixture

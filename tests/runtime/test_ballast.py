@@ -2,7 +2,7 @@
 
 import contextlib
 
-from slackwater.runtime.journal import Journal
+from slackwater.runtime.scheduler.state.journal import Journal
 from tests.cluster.rig import eventually
 
 

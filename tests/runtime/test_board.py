@@ -10,7 +10,7 @@ import pytest
 from slackwater.config.limits import MIB, MOST_OFFERS
 from slackwater.core.worker.effects import Offer
 from slackwater.protocol.slots import Execute
-from slackwater.runtime.board import SharedBoard
+from slackwater.runtime.worker.board import SharedBoard
 
 # It notes each key before it would run the task, and gives the key as the result's checksum.
 TAKER = """

@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from slackwater.runtime import bulk
+from slackwater.runtime.scheduler import bulk
 
 
 def test_a_small_frame_goes_before_the_next_of_each_large_graph():

@@ -2,14 +2,14 @@
 
 import pytest
 
-from slackwater.core.scheduler import events
-from slackwater.core.scheduler.fleet.membership import Membership
+from slackwater.core.scheduler.base import events
+from slackwater.core.scheduler.clients.intake import Intake
 from slackwater.core.scheduler.naming.coordination import Coordination
 from slackwater.core.scheduler.placement import Placement
-from slackwater.core.scheduler.running.batches import Batches
-from slackwater.core.scheduler.running.intake import Intake
+from slackwater.core.scheduler.tasks.batches import Batches
+from slackwater.core.scheduler.workers.membership import Membership
 from slackwater.protocol import clients, coordination, workers
-from slackwater.runtime import crashes
+from slackwater.runtime.scheduler import crashes
 from tests.core.desk import Desk
 
 

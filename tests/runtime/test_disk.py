@@ -7,10 +7,11 @@ import pytest
 
 from slackwater.config.limits import MIB
 from slackwater.config.settings import SchedulerSettings
-from slackwater.runtime import StartError, scheduler_start
-from slackwater.runtime import disk as disks
-from slackwater.runtime.disk import Disk
-from slackwater.runtime.journal import Journal
+from slackwater.runtime import StartError
+from slackwater.runtime.scheduler import start as scheduler_start
+from slackwater.runtime.scheduler.state import disk as disks
+from slackwater.runtime.scheduler.state.disk import Disk
+from slackwater.runtime.scheduler.state.journal import Journal
 
 
 def test_a_disk_wants_a_better_one_while_a_write_hangs(tmp_path, monkeypatch):

@@ -13,7 +13,7 @@ from slackwater.net.bulk import Threads
 from slackwater.net.channel import wrap
 from slackwater.protocol.base import as_checksum
 from slackwater.protocol.transfers import Follow, Piece
-from slackwater.runtime.following import Arrival, pass_on, pass_on_from_disk, watch
+from slackwater.runtime.worker.transfer.broadcast import Arrival, pass_on, pass_on_from_disk, watch
 
 DATA = random.Random(1).randbytes(4 * MIB + 123) + b"this part is compressed " * (MIB // 8)
 CHECKSUM = as_checksum(xxhash.xxh3_64_intdigest(DATA))

@@ -3,7 +3,7 @@
 import ctypes
 
 from slackwater.config.limits import MIB
-from slackwater.runtime.gate import _native
+from slackwater.runtime.worker.gate import _native
 from slackwater.system.gate_page import Page
 
 

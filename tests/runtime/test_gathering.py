@@ -12,8 +12,8 @@ from slackwater.exchange import blocks, steps
 from slackwater.net.bulk import Threads
 from slackwater.net.listener import listen
 from slackwater.protocol.exchanges import NOWHERE, GetSections
-from slackwater.runtime.arena import Arena
-from slackwater.runtime.gathering import Gathering
+from slackwater.runtime.worker.arena import Arena
+from slackwater.runtime.worker.transfer.shuffle import Gathering
 
 SECTION = 1
 

@@ -19,8 +19,8 @@ from slackwater.core.state.stored import Shelf
 from slackwater.net.channel import wrap
 from slackwater.protocol.base import KEY_MASK, as_checksum
 from slackwater.runtime import StartError
-from slackwater.runtime import journal as journal_module
-from slackwater.runtime.journal import Journal
+from slackwater.runtime.scheduler.state import journal as journal_module
+from slackwater.runtime.scheduler.state.journal import Journal
 from tests.cluster.rig import eventually
 
 
@@ -120,7 +120,7 @@ def test_space_is_given_back(journal, folder):
 
 WRITER = """
 import asyncio, itertools, os, sys
-from slackwater.runtime.journal import Journal
+from slackwater.runtime.scheduler.state.journal import Journal
 
 async def main():
     journal = Journal(sys.argv[1])

@@ -8,9 +8,10 @@ import sqlite3
 import pytest
 import uvloop
 
-from slackwater.runtime import StartError, journal_tail
-from slackwater.runtime import journal as journal_module
-from slackwater.runtime.journal import Journal
+from slackwater.runtime import StartError
+from slackwater.runtime.scheduler.state import journal as journal_module
+from slackwater.runtime.scheduler.state import journal_tail
+from slackwater.runtime.scheduler.state.journal import Journal
 from tests.runtime.test_journal import reload, write_now
 
 DATABASE, LOG, COUNT = "journal.sqlite", "journal.sqlite-wal", "written"

@@ -7,8 +7,8 @@ import pytest
 
 from slackwater.core.state.stored import EXPENDABLE
 from slackwater.runtime import StartError
-from slackwater.runtime.journal import Journal
-from slackwater.runtime.journal_tail import Tail
+from slackwater.runtime.scheduler.state.journal import Journal
+from slackwater.runtime.scheduler.state.journal_tail import Tail
 
 HISTORY, WORK = min(EXPENDABLE), max(EXPENDABLE) + 1
 ROWS = [(HISTORY, 1, b"first job"), (WORK, 2, b"some work"), (HISTORY, 3, b"second job")]

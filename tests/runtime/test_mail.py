@@ -4,7 +4,7 @@ import pytest
 from msgspec.msgpack import decode
 
 from slackwater.protocol.workers import File
-from slackwater.runtime.mail import MOST_BYTES, encode, frames_of
+from slackwater.runtime.scheduler.mail import MOST_BYTES, encode, frames_of
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -3,8 +3,8 @@
 import asyncio
 from types import SimpleNamespace
 
-from slackwater.runtime import mending
-from slackwater.runtime.mending import Mending, keep_checking
+from slackwater.runtime.scheduler.state import mending
+from slackwater.runtime.scheduler.state.mending import Mending, keep_checking
 
 
 class LateHolder:

@@ -12,10 +12,10 @@ from slackwater.core.worker.extents import Extents
 from slackwater.core.worker.reports import Unrecorded
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.tasks import Erred
-from slackwater.runtime import last_reports
-from slackwater.runtime.catalogue import Catalogue
-from slackwater.runtime.merging import merge
-from slackwater.runtime.spill_claims import catalogue_of
+from slackwater.runtime.worker import last_reports
+from slackwater.runtime.worker.spill.catalogue import Catalogue
+from slackwater.runtime.worker.spill.merging import merge
+from slackwater.runtime.worker.spill.spill_claims import catalogue_of
 
 
 def value(key):

@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from slackwater.runtime.package_sources import SCHEDULER, Seeker, Spread
+from slackwater.runtime.scheduler.package_sources import SCHEDULER, Seeker, Spread
 
 
 def spread_to(addresses, fails=lambda: False):

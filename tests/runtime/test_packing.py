@@ -18,13 +18,13 @@ from slackwater.core.worker.events import Shrinks
 from slackwater.core.worker.extents import whole_pages
 from slackwater.protocol.base import as_checksum
 from slackwater.protocol.slots import Placed
-from slackwater.runtime.arena import Arena
-from slackwater.runtime.rates import Rate
-from slackwater.runtime.spill import SpillFile
-from slackwater.runtime.thrift import Thrift
+from slackwater.runtime.worker.arena import Arena
+from slackwater.runtime.worker.rates import Rate
+from slackwater.runtime.worker.spill.file import SpillFile
+from slackwater.runtime.worker.thrift import Thrift
 from slackwater.serialization import serialize
 from slackwater.system import packing
-from slackwater.task import outputs
+from slackwater.task.data import outputs
 
 RANDOM = np.random.default_rng(0)
 CODES, NOISE = RANDOM.integers(0, 64, 500_001), RANDOM.integers(0, 1 << 63, 300_001)

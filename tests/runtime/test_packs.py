@@ -8,8 +8,8 @@ import pytest
 import xxhash
 
 from slackwater.protocol.base import as_checksum
-from slackwater.runtime.disk import Disk
-from slackwater.runtime.literals import PACKED_BYTES, Literals
+from slackwater.runtime.scheduler.state.disk import Disk
+from slackwater.runtime.scheduler.state.literals import PACKED_BYTES, Literals
 
 
 @pytest.fixture(autouse=True)

@@ -17,7 +17,7 @@ from slackwater.net import links
 from slackwater.net.bulk import Threads
 from slackwater.net.certificate import make_certificate
 from slackwater.protocol.base import as_checksum
-from slackwater.runtime import peers
+from slackwater.runtime.worker.transfer import peers
 
 DATA = random.Random(1).randbytes(3 * MIB + 123) + b"this part is packed " * (MIB // 16)
 TOKEN = "t" * 32

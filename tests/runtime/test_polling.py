@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from slackwater.runtime import polling
+from slackwater.runtime.scheduler import polling
 
 
 @pytest.mark.parametrize(

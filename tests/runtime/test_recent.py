@@ -1,7 +1,7 @@
 import random
 import struct
 
-from slackwater.runtime.recent import ENTRIES, Recent
+from slackwater.runtime.scheduler.state.recent import ENTRIES, Recent
 
 
 def test_the_ring_keeps_the_latest_entries(tmp_path):

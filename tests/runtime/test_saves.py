@@ -7,15 +7,15 @@ from types import SimpleNamespace
 import pytest
 import xxhash
 
-from slackwater.core.scheduler.events import Source
-from slackwater.core.scheduler.tuning import SAVE_BUFFER_BYTES
+from slackwater.core.scheduler.base.events import Source
+from slackwater.core.scheduler.base.tuning import SAVE_BUFFER_BYTES
 from slackwater.protocol.base import as_checksum
 from slackwater.protocol.transfers import ABSENT, Blob
-from slackwater.runtime import literals as literals_module
-from slackwater.runtime.disk import Disk
-from slackwater.runtime.literals import Literals
-from slackwater.runtime.saves import GIVEN_UP_AT_ONCE, Saves
-from slackwater.runtime.uploads import Uploads
+from slackwater.runtime.scheduler.state import literals as literals_module
+from slackwater.runtime.scheduler.state.disk import Disk
+from slackwater.runtime.scheduler.state.literals import Literals
+from slackwater.runtime.scheduler.state.saves import GIVEN_UP_AT_ONCE, Saves
+from slackwater.runtime.scheduler.state.uploads import Uploads
 
 COUNT = 100
 

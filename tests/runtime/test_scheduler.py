@@ -13,7 +13,7 @@ import xxhash
 from msgspec.msgpack import Decoder
 
 from slackwater.config.settings import SchedulerSettings
-from slackwater.core.scheduler import tuning
+from slackwater.core.scheduler.base import tuning
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.core.state.stored import Shelf
 from slackwater.net.blobs import is_coming
@@ -25,10 +25,10 @@ from slackwater.protocol.base import COUNTER_BITS, Rejected, as_checksum
 from slackwater.protocol.transfers import Get, Put, PutDone
 from slackwater.protocol.views import Standbys
 from slackwater.runtime import StartError
-from slackwater.runtime import scheduler as driver
-from slackwater.runtime.journal import Journal
+from slackwater.runtime.scheduler import main as driver
+from slackwater.runtime.scheduler.state.journal import Journal
+from slackwater.runtime.scheduler.state.spare_rows import SpareRows
 from slackwater.runtime.serving import stop_on_error
-from slackwater.runtime.spare_rows import SpareRows
 
 TOKEN = "a token for tests"
 FRAMES = Decoder(list[clients.ToClient])

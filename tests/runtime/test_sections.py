@@ -25,13 +25,13 @@ from slackwater.net.links import Pool
 from slackwater.net.listener import listen
 from slackwater.protocol.base import as_checksum
 from slackwater.protocol.exchanges import GetSections, Stretch
-from slackwater.runtime import sections
-from slackwater.runtime.arena import Arena
-from slackwater.runtime.gathering import Gathering
-from slackwater.runtime.packed_sections import as_stretch, receive_stretches
-from slackwater.runtime.relay import Relay
-from slackwater.runtime.spill import SpillFile
-from slackwater.runtime.thrift import LinkThrift
+from slackwater.runtime.scheduler.relay import Relay
+from slackwater.runtime.worker.arena import Arena
+from slackwater.runtime.worker.spill.file import SpillFile
+from slackwater.runtime.worker.thrift import LinkThrift
+from slackwater.runtime.worker.transfer import sections
+from slackwater.runtime.worker.transfer.packed_sections import as_stretch, receive_stretches
+from slackwater.runtime.worker.transfer.shuffle import Gathering
 from slackwater.system.packing import NARROWED, Garbled, Series
 
 
@@ -259,8 +259,8 @@ def test_a_slow_disk_shows_life_between_stretches_and_is_not_taken_for_a_slow_li
 
 def test_the_slower_and_busier_the_links_the_more_a_byte_is_worth(monkeypatch):
     clock = SimpleNamespace(monotonic=lambda: clock.now, now=0.0)
-    monkeypatch.setattr("slackwater.runtime.thrift.time", clock)
-    monkeypatch.setattr("slackwater.runtime.rates.time", clock)
+    monkeypatch.setattr("slackwater.runtime.worker.thrift.time", clock)
+    monkeypatch.setattr("slackwater.runtime.worker.rates.time", clock)
     thrift = LinkThrift(cores=4)
 
     def worth_of_a_mib(seconds, idle):

@@ -15,10 +15,10 @@ from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker.effects import DISK_FULL, Check, Copy
 from slackwater.core.worker.extents import MOST_PACKED, Extents
 from slackwater.protocol.base import as_checksum
-from slackwater.runtime.arena import Arena
-from slackwater.runtime.catalogue import MARK, Catalogue
-from slackwater.runtime.spill import SpillFile
-from slackwater.runtime.spill_runs import batches
+from slackwater.runtime.worker.arena import Arena
+from slackwater.runtime.worker.spill.catalogue import MARK, Catalogue
+from slackwater.runtime.worker.spill.file import SpillFile
+from slackwater.runtime.worker.spill.spill_runs import batches
 from tests.core.node import Node
 
 

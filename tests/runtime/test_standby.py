@@ -13,8 +13,9 @@ from slackwater.net.listener import listen
 from slackwater.protocol.base import Ping
 from slackwater.protocol.standby import Follow, FromStandby
 from slackwater.protocol.transfers import Put
-from slackwater.runtime import literals, standby
-from slackwater.runtime.journal import Journal
+from slackwater.runtime.scheduler.failover import standby
+from slackwater.runtime.scheduler.state import literals
+from slackwater.runtime.scheduler.state.journal import Journal
 
 
 @pytest.mark.parametrize("stuck", [False, True])

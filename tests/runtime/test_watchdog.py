@@ -3,7 +3,7 @@
 import pytest
 
 from slackwater.config.limits import MIB
-from slackwater.runtime import watchdog
+from slackwater.runtime.worker import watchdog
 from slackwater.system import cgroups
 
 

@@ -12,7 +12,7 @@ import uvloop
 from msgspec.msgpack import Decoder, encode
 
 from slackwater import Client, LocalCluster
-from slackwater.core.scheduler.events import Closed, WorkersSpoke
+from slackwater.core.scheduler.base.events import Closed, WorkersSpoke
 from slackwater.core.scheduler.machine import TICK_SECONDS
 from slackwater.net.certificate import make_certificate
 from slackwater.net.channel import Channel
@@ -21,9 +21,10 @@ from slackwater.net.schedulers import SUSPECT_SECONDS
 from slackwater.protocol import workers
 from slackwater.protocol.base import Ping, Rejected
 from slackwater.protocol.trunk import Setup
-from slackwater.runtime import worker, worker_links
-from slackwater.runtime.link_process import ping_seconds
-from slackwater.runtime.worker_links import WorkerLinks
+from slackwater.runtime.scheduler import worker_links
+from slackwater.runtime.scheduler.link_process import ping_seconds
+from slackwater.runtime.scheduler.worker_links import WorkerLinks
+from slackwater.runtime.worker import main as worker
 from tests.deploy.processes import descendants, eventually, is_running
 
 TOKEN = "a token for tests"
@@ -195,7 +196,7 @@ def test_a_worker_is_not_silent_while_its_machines_links_lose_packets(play, monk
             assert (link in board.take().heard) == is_heard
 
     monkeypatch.setattr(worker_links, "FEW_WORKERS", 2)
-    monkeypatch.setattr("slackwater.runtime.switchboard.LOSS_SECONDS", 0)
+    monkeypatch.setattr("slackwater.runtime.scheduler.switchboard.LOSS_SECONDS", 0)
     play(story)
 
 

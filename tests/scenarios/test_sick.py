@@ -7,7 +7,7 @@ from simulator import shapes
 from simulator.workloads import persist, scan
 from slackwater.config.limits import GIB, MIB
 from slackwater.core.replicas import policies
-from slackwater.core.scheduler.running.lifecycle import Lifecycle
+from slackwater.core.scheduler.tasks.lifecycle import Lifecycle
 from slackwater.core.state.records import Slowness
 from slackwater.core.worker.pausing import SLOW_DISK, Pausing
 from slackwater.observe.causes import main_cause

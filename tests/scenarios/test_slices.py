@@ -8,8 +8,8 @@ import pytest
 from simulator import chaos
 from slackwater.config.limits import GIB, MIB
 from slackwater.config.settings import SchedulerSettings
-from slackwater.core.scheduler import chores
-from slackwater.core.scheduler.events import ClientSpoke, Closed, Tick, WorkerSpoke, Written
+from slackwater.core.scheduler.base import chores
+from slackwater.core.scheduler.base.events import ClientSpoke, Closed, Tick, WorkerSpoke, Written
 from slackwater.core.scheduler.machine import RECORD_SECONDS, SchedulerMachine
 from slackwater.core.scheduler.placement import tuning
 from slackwater.core.state import keymap

@@ -10,7 +10,7 @@ from simulator.work import Habits
 from simulator.world import Pace, World
 from slackwater.config.limits import MIB
 from slackwater.config.settings import SchedulerSettings
-from slackwater.core.scheduler.again import generations
+from slackwater.core.scheduler.tasks import generations
 from slackwater.protocol.base import Cause
 from slackwater.protocol.clients import Contain, Publish, Unpublish
 

@@ -9,13 +9,13 @@ from simulator import Violation, chaos, restores, safety, second_thoughts
 from simulator.faults import Faults
 from simulator.world import World
 from slackwater.core.replicas.orders import Orders
-from slackwater.core.scheduler.again.once import Once
-from slackwater.core.scheduler.again.restored import Restored
-from slackwater.core.scheduler.running.failures import Failures
-from slackwater.core.scheduler.running.lifecycle import Lifecycle
-from slackwater.core.scheduler.running.outcomes import Outcomes
-from slackwater.core.scheduler.serving.clients import Clients
+from slackwater.core.scheduler.clients.clients import Clients
 from slackwater.core.scheduler.storing import Storing
+from slackwater.core.scheduler.tasks.failures import Failures
+from slackwater.core.scheduler.tasks.lifecycle import Lifecycle
+from slackwater.core.scheduler.tasks.once import Once
+from slackwater.core.scheduler.tasks.outcomes import Outcomes
+from slackwater.core.scheduler.tasks.restored import Restored
 from slackwater.core.state.attempts import NOTING, SENT
 from slackwater.core.state.facts import Begun, Fact
 from slackwater.core.worker.departure import Departure

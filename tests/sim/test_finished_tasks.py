@@ -5,7 +5,7 @@ import re
 import pytest
 
 from simulator import Violation, chaos, weathers
-from slackwater.core.scheduler.running import runs
+from slackwater.core.scheduler.tasks import runs
 from slackwater.protocol.base import Fence
 
 SEEDS = range(weathers.FIRST_LOSS_SEED, weathers.FIRST_LOSS_SEED + 20)

@@ -3,13 +3,13 @@
 from collections import Counter
 
 from simulator import Client, chaos
-from slackwater.core.scheduler.again.generations import Generations
 from slackwater.core.scheduler.placement.dispatch import Placement
-from slackwater.core.scheduler.recovering.recovery import Recovery
-from slackwater.core.scheduler.running.exchanges import Exchanges
-from slackwater.core.scheduler.running.failures import Failures
-from slackwater.core.scheduler.running.lifecycle import Lifecycle
-from slackwater.core.scheduler.running.transitions import Transitions
+from slackwater.core.scheduler.tasks.exchanges import Exchanges
+from slackwater.core.scheduler.tasks.failures import Failures
+from slackwater.core.scheduler.tasks.generations import Generations
+from slackwater.core.scheduler.tasks.lifecycle import Lifecycle
+from slackwater.core.scheduler.tasks.transitions import Transitions
+from slackwater.core.scheduler.workers.recovery import Recovery
 from slackwater.core.worker.machine import WorkerMachine
 from slackwater.core.worker.spilling import Spilling
 from slackwater.core.worker.store import Store

@@ -6,9 +6,9 @@ import pytest
 
 from simulator import Violation, chaos, stalls
 from slackwater.core.scheduler.engine import Engine
-from slackwater.core.scheduler.serving.bad_news import BadNews
-from slackwater.core.scheduler.serving.good_news import GoodNews
-from slackwater.core.scheduler.serving.recording import Recording
+from slackwater.core.scheduler.tasks.bad_news import BadNews
+from slackwater.core.scheduler.tasks.good_news import GoodNews
+from slackwater.core.scheduler.workers.recording import Recording
 from slackwater.core.worker import reports
 
 

@@ -3,9 +3,9 @@
 import pytest
 
 from simulator import Violation, chaos, takeovers
-from slackwater.core.scheduler.recovering import succession
-from slackwater.core.scheduler.recovering.succession import Step, Term
-from slackwater.core.scheduler.running.batches import Batches
+from slackwater.core.scheduler.leadership import succession
+from slackwater.core.scheduler.leadership.succession import Step, Term
+from slackwater.core.scheduler.tasks.batches import Batches
 
 
 def test_random_takeovers_lose_nothing():

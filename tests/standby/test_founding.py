@@ -8,8 +8,8 @@ import time
 import pytest
 
 from slackwater import Client, Variable
-from slackwater.core.scheduler.recovering.succession import FOUNDING_SECONDS
-from slackwater.runtime.journal import OWN_SHELF, Journal
+from slackwater.core.scheduler.leadership.succession import FOUNDING_SECONDS
+from slackwater.runtime.scheduler.state.journal import OWN_SHELF, Journal
 from tests.cluster.fleet import TOKEN
 from tests.deploy.operating import Schedulers, joins, run
 from tests.deploy.processes import eventually, free_port

@@ -7,10 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from slackwater import Client, Variable
-from slackwater.core.scheduler.recovering.ancestry import Ancestry
-from slackwater.core.scheduler.recovering.succession import UNRENEWED_SECONDS, Seen, Term
+from slackwater.core.scheduler.leadership.ancestry import Ancestry
+from slackwater.core.scheduler.leadership.succession import UNRENEWED_SECONDS, Seen, Term
 from slackwater.core.state.stored import Head
-from slackwater.runtime.etcd import Etcd
+from slackwater.runtime.scheduler.failover.etcd import Etcd
 from tests.standby.pair import TOKEN, Pair
 
 

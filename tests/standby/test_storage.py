@@ -11,7 +11,7 @@ import pytest
 from slackwater import Client, Variable
 from slackwater.core.state.stored import Head
 from slackwater.runtime import StartError
-from slackwater.runtime.etcd import Etcd
+from slackwater.runtime.scheduler.failover.etcd import Etcd
 from tests.cluster.rig import eventually
 from tests.deploy.processes import free_port
 from tests.standby.pair import TOKEN, Pair

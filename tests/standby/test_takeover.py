@@ -14,7 +14,7 @@ import pytest
 
 from slackwater import Client, Lock, Queue
 from slackwater.core.state.stored import Head
-from slackwater.runtime.etcd import Etcd
+from slackwater.runtime.scheduler.failover.etcd import Etcd
 from tests.cluster.rig import eventually
 from tests.standby.pair import TOKEN, Pair
 

@@ -36,9 +36,9 @@ from slackwater.protocol.slots import (
     Result,
     Shrink,
 )
-from slackwater.runtime.board import SharedBoard
-from slackwater.runtime.gate import Gate
 from slackwater.runtime.measures import process_tree
+from slackwater.runtime.worker.board import SharedBoard
+from slackwater.runtime.worker.gate import Gate
 from slackwater.serialization import deserialize, serialize, unpack_exception
 from slackwater.system.linux import memfd_create
 from slackwater.task.environment import task_environment

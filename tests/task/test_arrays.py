@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from slackwater.serialization import deserialize, serialize
-from slackwater.task import arrays
+from slackwater.task.data import arrays
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -15,8 +15,8 @@ from task.fake_worker import CannotFit
 from task.test_memory import PR_TASK_PERF_EVENTS_DISABLE, compiled
 
 from slackwater.config.limits import GIB, MIB
-from slackwater.runtime.guard import the_guard
 from slackwater.runtime.measures import process_tree
+from slackwater.runtime.worker.guard import the_guard
 from tests.deploy.processes import eventually
 
 SLACK = 16 * MIB  # of the fake worker's cap

@@ -13,9 +13,9 @@ from slackwater.serialization import serialize
 from slackwater.system import pages
 from slackwater.system.copying import stream
 from slackwater.system.linux import is_in_heap, memfd_create
-from slackwater.task import filling
-from slackwater.task.filling import fill
-from slackwater.task.mapping import ArenaMap
+from slackwater.task.data import filling
+from slackwater.task.data.filling import fill
+from slackwater.task.data.mapping import ArenaMap
 
 WORDS = 8 * MIB + 3
 

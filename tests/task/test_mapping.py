@@ -4,7 +4,7 @@ import os
 
 from slackwater.config.limits import MIB, PAGE
 from slackwater.system.linux import memfd_create
-from slackwater.task.mapping import ArenaMap
+from slackwater.task.data.mapping import ArenaMap
 
 
 def test_making_a_results_pages_takes_no_others_and_changes_no_bytes(monkeypatch):

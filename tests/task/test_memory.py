@@ -19,7 +19,7 @@ from task.fake_worker import CannotFit
 from slackwater.config.limits import GIB, MIB
 from slackwater.protocol.base import Cause
 from slackwater.protocol.slots import Raised, Result
-from slackwater.runtime.guard import the_guard
+from slackwater.runtime.worker.guard import the_guard
 from tests.deploy.processes import eventually
 
 SIZE = 96 * MIB
@@ -475,7 +475,7 @@ def test_threads_of_an_unknown_library_forbid_forking_and_numpys_do_not(worker, 
     library = compiled(source, tmp_path)
 
     def task():
-        from slackwater.task.forking import foreign_pool
+        from slackwater.task.process.forking import foreign_pool
 
         os.environ["OPENBLAS_NUM_THREADS"] = "2"
         __import__("numpy").ones((300, 300)) @ __import__("numpy").ones((300, 300))

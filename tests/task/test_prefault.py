@@ -7,7 +7,7 @@ import pytest
 from slackwater.config.limits import GIB, MIB
 from slackwater.system import pages
 from slackwater.system.pages import address_of
-from slackwater.task import prefault
+from slackwater.task.data import prefault
 
 SIZE = 272 * MIB
 

@@ -11,8 +11,8 @@ from types import ModuleType, SimpleNamespace
 import numpy as np
 import pytest
 
-from slackwater.task import rows
-from slackwater.task.rows import Rows
+from slackwater.task.plugins import rows
+from slackwater.task.plugins.rows import Rows
 
 
 @pytest.fixture(autouse=True)

@@ -1,6 +1,6 @@
 import pytest
 
-from slackwater.task import s3_models
+from slackwater.task.process import s3_models
 
 
 def test_only_the_first_session_is_spared_reading_them(monkeypatch):

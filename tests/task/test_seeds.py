@@ -36,7 +36,7 @@ SEEDED = [
 ]
 SCRIPT = """
 import copy, gc, json, os, sys
-from slackwater.task.seeds import Seeds
+from slackwater.task.process.seeds import Seeds
 seeds = Seeds()
 import random, numpy as np
 

@@ -3,7 +3,7 @@
 import fcntl
 import socket
 
-from slackwater.task.code import _VIEW
+from slackwater.task.uploads.code import _VIEW
 from tests.task.fake_worker import FakeWorker
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from slackwater.task.statements import changes_of
+from slackwater.task.effects.statements import changes_of
 
 
 @pytest.mark.parametrize(

@@ -6,7 +6,7 @@ import threading
 
 import pytest
 
-from slackwater.task.witness import Witness
+from slackwater.task.process.witness import Witness
 
 
 @pytest.mark.skipif(sys.version_info >= (3, 12), reason="an allocation no longer collects")

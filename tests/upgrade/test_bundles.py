@@ -13,8 +13,9 @@ from slackwater.config.limits import MIB, PAGE
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
 from slackwater.former.tiles import stand_in
-from slackwater.runtime import StartError, spill_claims
-from slackwater.runtime.catalogue import FORMER_MARK, Catalogue, is_former
+from slackwater.runtime import StartError
+from slackwater.runtime.worker.spill import spill_claims
+from slackwater.runtime.worker.spill.catalogue import FORMER_MARK, Catalogue, is_former
 from slackwater.serialization import Bundle, Packed, serialize
 
 KEY, RECORDER = 100, 9

@@ -16,7 +16,7 @@ from slackwater import DataLost, KilledWorker
 from slackwater.core.state.stored import Shelf
 from slackwater.net.tokens import user_token
 from slackwater.protocol.clients import Submit
-from slackwater.runtime.journal import Journal
+from slackwater.runtime.scheduler.state.journal import Journal
 from tests.upgrade import old_appends, old_jobs
 
 TOKEN = "the token of the old folders"

@@ -7,7 +7,7 @@ import pytest
 from msgspec.msgpack import encode
 
 from slackwater import program
-from slackwater.core.scheduler import events
+from slackwater.core.scheduler.base import events
 from slackwater.core.state.facts import Fact
 from slackwater.core.state.stored import Shelf, StoredDataset, StoredItem
 from slackwater.former import batches, payloads, state

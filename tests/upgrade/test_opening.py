@@ -8,13 +8,13 @@ import sys
 import pytest
 
 from slackwater.runtime import StartError
-from slackwater.runtime.journal import FORMAT_VERSION, Journal
+from slackwater.runtime.scheduler.state.journal import FORMAT_VERSION, Journal
 from tests.upgrade.test_old_folders import unpack
 
 KILLED_AT_THE_LAST_ROW = """
 import os, sys
 from slackwater.former import state
-from slackwater.runtime.journal import Journal
+from slackwater.runtime.scheduler.state.journal import Journal
 
 def upgraded(*given, real=state.upgraded):
     yield from real(*given)

@@ -17,7 +17,7 @@ NOTICE_SECONDS = 2.0  # by which another rank's error may come before the news o
 RETURN_SECONDS = 15.0  # for which a lost worker, or one in its place, is awaited
 CAUSE_SECONDS = 5.0  # for which a rank that has lost the others lets the cause be told first
 _LOST_TOUCH = "a rank lost touch with the others"
-# See core/scheduler/placement/gangs.py and core/worker/restarts.py.
+# See core/scheduler/tasks/gangs.py and core/worker/restarts.py.
 _OF_A_LOSS = ("was lost with", "which is not here", "for longer than its lease")
 _OF_A_LINK = ("src/collective/result.cc", "Socket recv error", "Socket send error")  # libraries'
 

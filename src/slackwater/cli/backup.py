@@ -20,7 +20,8 @@ from slackwater.net.channel import Channel
 from slackwater.net.links import Purpose, WrongToken, WrongVersion
 from slackwater.net.schedulers import PROBE_SECONDS, Schedulers
 from slackwater.net.tokens import TOKEN_VARIABLE, find_token, new_token
-from slackwater.runtime import StartError, backups
+from slackwater.runtime import StartError
+from slackwater.runtime.scheduler import backups
 from slackwater.system.folders import sync_folder
 
 
@@ -39,7 +40,9 @@ def backup(options: argparse.Namespace) -> None:
     for number in (signal.SIGTERM, signal.SIGHUP):
         if signal.getsignal(number) != signal.SIG_IGN:  # as under nohup
             signal.signal(number, lambda *_: signal.raise_signal(signal.SIGINT))
-    logging.getLogger("slackwater.runtime.journal").disabled = True  # its errors end the command
+    logging.getLogger(
+        "slackwater.runtime.scheduler.state.journal"
+    ).disabled = True  # its errors end the command
 
     async def copy() -> None:
         channel = await _connect(address, options.timeout)

@@ -24,8 +24,8 @@ from slackwater.net.addresses import contact_of
 from slackwater.net.tokens import TOKEN_VARIABLE
 from slackwater.observe.text import size_text
 from slackwater.runtime import StartError
-from slackwater.runtime.merging import merge
-from slackwater.runtime.owners import owner_of
+from slackwater.runtime.worker.spill.merging import merge
+from slackwater.runtime.worker.spill.owners import owner_of
 
 log = logging.getLogger(__name__)
 

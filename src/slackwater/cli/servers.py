@@ -33,8 +33,8 @@ def scheduler(options: argparse.Namespace) -> None:
         raise SettingError(f"with etcd, give every scheduler the same {TOKEN_VARIABLE}")
     if settings.etcd and settings.scheduler_file:
         raise SettingError("a scheduler_file names one scheduler; with etcd, give every address")
-    from slackwater.runtime.leading import Deposed
-    from slackwater.runtime.scheduler_start import run_scheduler
+    from slackwater.runtime.scheduler.failover.leading import Deposed
+    from slackwater.runtime.scheduler.start import run_scheduler
 
     machine.raise_file_limit()
     token = given_token() or kept_token(settings.state_dir)
@@ -68,7 +68,7 @@ def scheduler(options: argparse.Namespace) -> None:
 def worker(options: argparse.Namespace) -> None:
     settings = load(WorkerSettings, vars(options), options.config)
     settings = replace(settings, host=listening_host(settings.host))
-    from slackwater.runtime.worker import run_worker
+    from slackwater.runtime.worker.main import run_worker
 
     if found := versions().get("dask"):
         try:

@@ -11,7 +11,7 @@ from slackwater.config.limits import STALL_SECONDS
 from slackwater.net.links import WrongToken, WrongVersion
 from slackwater.net.tokens import TOKEN_VARIABLE, ticket_of
 from slackwater.observe.text import printable
-from slackwater.runtime.vacancy import ask
+from slackwater.runtime.scheduler.failover.vacancy import ask
 
 ASKING_SECONDS = 2.0
 

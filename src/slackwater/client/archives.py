@@ -1,4 +1,4 @@
-"""Reads a file or a folder as one archive, which `runtime.packages` unpacks."""
+"""Reads a file or a folder as one archive, which `runtime.worker.transfer.packages` unpacks."""
 
 from __future__ import annotations
 

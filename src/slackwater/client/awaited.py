@@ -8,7 +8,7 @@ from contextlib import suppress
 from functools import partial
 from typing import Any
 
-from slackwater.client.holds import Hold
+from slackwater.client.session.holds import Hold
 
 
 class Awaited:

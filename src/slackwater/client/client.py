@@ -30,11 +30,11 @@ from slackwater.client.connection import CONNECT_SECONDS
 from slackwater.client.datasets import Sharing
 from slackwater.client.debugging import Debugging
 from slackwater.client.futures import Future, await_ends, futures_of, usable
-from slackwater.client.holds import Lease
 from slackwater.client.naming import token_of, unique_token
-from slackwater.client.outgoing import UNNUMBERED, pieces
 from slackwater.client.results import collect
 from slackwater.client.scheduler_handle import SchedulerHandle
+from slackwater.client.session.holds import Lease
+from slackwater.client.session.outgoing import UNNUMBERED, pieces
 from slackwater.client.setup import SettingUp
 from slackwater.client.shipping import Shipping
 from slackwater.client.sidecar import RunningOnScheduler

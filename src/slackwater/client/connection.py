@@ -20,9 +20,9 @@ from slackwater.client.arguments import Timeout, refuse, seconds
 from slackwater.client.asynchronous import MaybeAsynchronous, in_thread, outcome, start_thread
 from slackwater.client.futures import futures_of, usable
 from slackwater.client.kits import Kits, noted_options, sent_sources
-from slackwater.client.link import Link
-from slackwater.client.outgoing import UNNUMBERED, pieces
-from slackwater.client.session import Session
+from slackwater.client.session.link import Link
+from slackwater.client.session.outgoing import UNNUMBERED, pieces
+from slackwater.client.session.state import Session
 from slackwater.config.settings import check_environment_name
 from slackwater.config.versions import versions
 from slackwater.dask_compat.result_order import keep_collections_in_order

@@ -31,7 +31,7 @@ from slackwater.protocol.base import ScriptEnded
 from slackwater.protocol.scripts import HEAD_BYTES, PIECE_BYTES, TAIL_BYTES
 from slackwater.protocol.slots import Access
 from slackwater.runtime.measures import command_line, process_tree
-from slackwater.runtime.ties import tied
+from slackwater.runtime.worker.ties import tied
 from slackwater.system.kinship import die_with_parent
 from slackwater.system.linux import pidfd_open
 from slackwater.task import worker

@@ -21,12 +21,12 @@ from slackwater.client.arguments import Timeout, seconds
 from slackwater.client.asynchronous import in_turn, outcome
 from slackwater.client.awaited import Awaited
 from slackwater.client.errors import as_exception
-from slackwater.client.holds import Lease
 from slackwater.client.kits import in_open_blocks
-from slackwater.client.outgoing import UNNUMBERED
 from slackwater.client.replies import Reply
 from slackwater.client.results import Deadline, collect
-from slackwater.client.session import Session
+from slackwater.client.session.holds import Lease
+from slackwater.client.session.outgoing import UNNUMBERED
+from slackwater.client.session.state import Session
 from slackwater.dask_compat.diverting import StandIn
 from slackwater.dask_compat.names import Remote, mark_for
 from slackwater.dask_compat.seeds import normal_form

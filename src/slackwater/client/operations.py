@@ -16,9 +16,9 @@ from slackwater.client.arguments import (
 )
 from slackwater.client.connection import Connection, version_differences
 from slackwater.client.futures import await_ends, futures_of, usable
-from slackwater.client.holds import Lease
-from slackwater.client.outgoing import pieces
 from slackwater.client.results import Deadline
+from slackwater.client.session.holds import Lease
+from slackwater.client.session.outgoing import pieces
 from slackwater.config.versions import versions
 from slackwater.observe.job_report import JobReport
 from slackwater.protocol.environments import difference

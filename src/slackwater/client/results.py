@@ -8,13 +8,13 @@ from itertools import accumulate
 from math import inf
 from typing import Any
 
-from slackwater.client import lenders
 from slackwater.client.defaults import fetched_through
 from slackwater.client.errors import ClusterError, as_exception
-from slackwater.client.link import Link
 from slackwater.client.replies import Reply, wait_for_either
-from slackwater.client.session import Session
-from slackwater.client.transfers import Fetched
+from slackwater.client.session import lenders
+from slackwater.client.session.link import Link
+from slackwater.client.session.state import Session
+from slackwater.client.session.transfers import Fetched
 from slackwater.protocol.base import Failure, basis_of
 from slackwater.protocol.clients import Collected, Value
 from slackwater.serialization import deserialize, loans

@@ -25,7 +25,7 @@ from slackwater.client.futures import Future, await_ends
 from slackwater.client.kits import unchecked
 from slackwater.client.naming import unique_token
 from slackwater.client.operations import Operations
-from slackwater.client.outgoing import UNNUMBERED
+from slackwater.client.session.outgoing import UNNUMBERED
 from slackwater.client.waiting import fire_and_forget
 from slackwater.config.limits import MAX_FILE_BYTES
 from slackwater.protocol.clients import Options, UploadFile

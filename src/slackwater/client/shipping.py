@@ -16,9 +16,9 @@ from slackwater.client.connection import Connection
 from slackwater.client.errors import LimitExceeded, as_exception
 from slackwater.client.futures import Future, await_ends
 from slackwater.client.naming import token_of, unique_token
-from slackwater.client.outgoing import UNNUMBERED
 from slackwater.client.reloads import note_sources
-from slackwater.client.session import Session
+from slackwater.client.session.outgoing import UNNUMBERED
+from slackwater.client.session.state import Session
 from slackwater.client.work import Job
 from slackwater.config.limits import KIB, MAX_FILE_BYTES, MAX_VARIABLES_BYTES
 from slackwater.graph import compile_literals

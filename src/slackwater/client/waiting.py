@@ -16,10 +16,10 @@ from slackwater.client import defaults
 from slackwater.client.arguments import Timeout, seconds
 from slackwater.client.asynchronous import in_thread, in_turn
 from slackwater.client.futures import Future, futures_of, once_ended
-from slackwater.client.outgoing import UNNUMBERED, pieces
 from slackwater.client.replies import Bell, locked, wait_until
 from slackwater.client.results import Deadline, collect
-from slackwater.client.session import Session
+from slackwater.client.session.outgoing import UNNUMBERED, pieces
+from slackwater.client.session.state import Session
 from slackwater.config.limits import MIB
 from slackwater.protocol.clients import Detach
 from slackwater.task.worker import end_if_stopped, seceded

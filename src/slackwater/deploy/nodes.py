@@ -95,7 +95,9 @@ def to_resume(supervisor: Supervisor, settings: WorkerSettings, most: int) -> li
     for index, heir in zip(others, cycle(heirs)):
         for file in left[index]:
             try:
-                from slackwater.runtime.merging import merge  # would slow every client's import
+                from slackwater.runtime.worker.spill.merging import (
+                    merge,  # would slow every client's import
+                )
 
                 merge(file, _temporary_folder(supervisor, heir), _name(settings, heir))
             except OSError as error:

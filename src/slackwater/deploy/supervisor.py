@@ -139,7 +139,13 @@ class Supervisor:
 
     def clear_store_afterwards(self, state_dir: str, environment: Mapping[str, str]) -> None:
         """For a temporary state folder. No child may have started, as they share this pipe."""
-        command = [sys.executable, "-P", "-m", "slackwater.runtime.store_clearing", state_dir]
+        command = [
+            sys.executable,
+            "-P",
+            "-m",
+            "slackwater.runtime.scheduler.store_clearing",
+            state_dir,
+        ]
         self._tell_janitor(json.dumps({"args": command, "env": dict(environment)}))
         self._cleanup.callback(subprocess.run, command, env=environment)
 

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable, Iterator
 
 from msgspec.structs import replace
 
-from slackwater.core.scheduler.recovering.absences import row_of_worker
+from slackwater.core.scheduler.tasks.absences import row_of_worker
 from slackwater.core.state.facts import Fact
 from slackwater.core.state.history import encode
 from slackwater.core.state.stored import (

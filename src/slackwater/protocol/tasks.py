@@ -118,10 +118,12 @@ class Done(Message):
     restarts: int = 0  # times that it was started again for want of memory
     meaning: int = 0  # see Serialized.meaning
     stays: bool = False  # the value is kept in the process that made it, and the bytes are a stub
-    drew: dict[int, str] | None = None  # the marks of task/draws.py, each with its step's name
+    drew: dict[int, str] | None = None  # the marks of task/data/draws.py, each with its step's name
     had_effect: bool = False  # it was seen to write, remove, send or start a program
     run: int = 0
-    progress: bytes = b""  # small results of inner steps, if `data` is None: see task/progress.py
+    progress: bytes = (
+        b""  # small results of inner steps, if `data` is None: see task/data/progress.py
+    )
     read_later_output: bool = False  # in a second run: see system/sources.py
     is_unique: bool = False  # a second run is known to give another value
     left_files: bool = False  # or objects, so a second run is one of the REPLAYS

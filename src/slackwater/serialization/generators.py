@@ -1,7 +1,7 @@
 """Pickles random generators so that a task process learns of those that it loads.
 
 Each task gets a copy of its arguments, so tasks that share a generator would all draw the same
-numbers. task/draws.py finds that out.
+numbers. task/data/draws.py finds that out.
 """
 
 from __future__ import annotations

@@ -136,7 +136,7 @@ def signing_by_rename() -> Iterator[None]:
 
 @contextmanager
 def signing(is_repeatable: bool = False) -> Iterator[None]:
-    """Has task/buckets.py sign the objects that are written meanwhile."""
+    """Has task/effects/buckets.py sign the objects that are written meanwhile."""
     global is_signing, may_update_again
     is_signing, may_update_again = True, may_update_again or is_repeatable
     try:

@@ -11,14 +11,14 @@ from slackwater.serialization import class_data, locks
 from slackwater.system import library_options
 from slackwater.system.imports import after_import
 from slackwater.system.kinship import adopt_orphans, die_with_parent
-from slackwater.task import enums, thread_ids, worker_locks
 from slackwater.task import worker as this_worker
-from slackwater.task.slot import Slot
-from slackwater.task.stopping import (
+from slackwater.task.process import enums, thread_ids, worker_locks
+from slackwater.task.process.stopping import (
     leave_stopping_to_the_worker,
     let_forks_obey_stop_signals,
     watch_handlers,
 )
+from slackwater.task.slot import Slot
 
 
 def _keep_from_children(*descriptors: int) -> None:

@@ -16,9 +16,10 @@ from typing import Any
 
 from slackwater.protocol.slots import Away, Back
 from slackwater.system.imports import after_import
-from slackwater.task import file_systems, worker
+from slackwater.task import worker
 from slackwater.task.link import Link
-from slackwater.task.stacks import current_frames
+from slackwater.task.process import file_systems
+from slackwater.task.process.stacks import current_frames
 
 LOOK_SECONDS = 0.01  # between looks at a wait
 MOST_BUSY = 0.25  # of a core, for a process that only waits
@@ -32,7 +33,11 @@ _LIBRARIES = {
     *("contextlib", "functools", "threading", "concurrent", *_OURS),
     *("gzip", "bz2", "lzma", "_compression", "compression"),
 }
-_WAITS_FOR_THREADS = "pyarrow.", "dask.dataframe.io.parquet.arrow", "slackwater.task.arrow_datasets"
+_WAITS_FOR_THREADS = (
+    "pyarrow.",
+    "dask.dataframe.io.parquet.arrow",
+    "slackwater.task.plugins.arrow_datasets",
+)
 
 
 class Readers:

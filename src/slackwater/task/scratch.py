@@ -18,7 +18,7 @@ import numpy as np
 
 from slackwater.serialization import deserialize, serialize
 from slackwater.task import worker
-from slackwater.task.outputs import NoRoomError
+from slackwater.task.data.outputs import NoRoomError
 
 ALIGNMENT = 64
 

@@ -18,24 +18,23 @@ from slackwater.protocol.plugins import LARGE_SET_UP, PLUGIN_SUFFIX, Applied
 from slackwater.protocol.slots import Context, Identity, Prepared, Raised, Result
 from slackwater.serialization import deserialize, pack_exception, unpack_exception
 from slackwater.system.imports import after_import
-from slackwater.task import (
-    claims,
+from slackwater.task import worker as current_worker
+from slackwater.task.plugins import claims, scopes
+from slackwater.task.plugins.arrow_datasets import claim_datasets
+from slackwater.task.plugins.lifecycle import Plugins, attempt, current, errors
+from slackwater.task.process import (
     descriptors,
     file_systems,
     forking,
     inherited_files,
-    scopes,
     thread_ids,
     worker_locks,
 )
-from slackwater.task import worker as current_worker
-from slackwater.task.arrow_datasets import claim_datasets
-from slackwater.task.belongings import users_modules
-from slackwater.task.code import Code
-from slackwater.task.loops import awaited
-from slackwater.task.plugins import Plugins, attempt, current, errors
-from slackwater.task.seeds import Seeds
-from slackwater.task.variables import Variables
+from slackwater.task.process.belongings import users_modules
+from slackwater.task.process.loops import awaited
+from slackwater.task.process.seeds import Seeds
+from slackwater.task.process.variables import Variables
+from slackwater.task.uploads.code import Code
 from slackwater.task.worker import Worker, get_worker
 
 _CLOSED = re.compile("(?i)connection|broken pipe|closed|EOF")

@@ -7,8 +7,8 @@ from __future__ import annotations
 
 from collections import Counter
 
-from slackwater.core.scheduler import tuning
-from slackwater.core.scheduler.again.withheld import is_withheld
+from slackwater.core.scheduler.base import tuning
+from slackwater.core.scheduler.tasks.withheld import is_withheld
 from slackwater.core.state.attempts import NOTING, SENT, STOPPED, STOPPING, STRAY
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import (

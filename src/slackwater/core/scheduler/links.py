@@ -6,15 +6,15 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Any
 
-from slackwater.core.scheduler.chores import Chore
+from slackwater.core.scheduler.base.chores import Chore
+from slackwater.core.scheduler.base.events import ClientSpoke, Closed, Lead, Link, Ready
+from slackwater.core.scheduler.clients.clients import Clients
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
-from slackwater.core.scheduler.events import ClientSpoke, Closed, Lead, Link, Ready
+from slackwater.core.scheduler.leadership import culprits
 from slackwater.core.scheduler.naming.coordination import Coordination
 from slackwater.core.scheduler.naming.names import SUSPENDED, Names
 from slackwater.core.scheduler.naming.plugins import left_behind
-from slackwater.core.scheduler.recovering import culprits
-from slackwater.core.scheduler.serving.clients import Clients
 from slackwater.core.state.records import Session, Worker
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Message, Rejected

@@ -10,20 +10,20 @@ from typing import Any, TypeVar, cast
 from slackwater.config.settings import SchedulerSettings
 from slackwater.core.replicas.interface import Policy
 from slackwater.core.replicas.manager import Guard
-from slackwater.core.scheduler import events
+from slackwater.core.scheduler.base import events
+from slackwater.core.scheduler.base.events import Event, Lead, Ready, Write
+from slackwater.core.scheduler.clients.clients import Clients
+from slackwater.core.scheduler.clients.intake import Intake
+from slackwater.core.scheduler.clients.questions import Questions
+from slackwater.core.scheduler.clients.reports import Reports
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
-from slackwater.core.scheduler.events import Event, Lead, Ready, Write
+from slackwater.core.scheduler.interlude import Interlude
 from slackwater.core.scheduler.links import Links
 from slackwater.core.scheduler.naming.coordination import Coordination
 from slackwater.core.scheduler.naming.fencing import is_beside
 from slackwater.core.scheduler.naming.names import Names
 from slackwater.core.scheduler.placement.windows import size_windows
-from slackwater.core.scheduler.recovering.interlude import Interlude
-from slackwater.core.scheduler.running.intake import Intake
-from slackwater.core.scheduler.serving.clients import Clients
-from slackwater.core.scheduler.serving.questions import Questions
-from slackwater.core.scheduler.serving.reports import Reports
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact
 from slackwater.core.state.history import encode

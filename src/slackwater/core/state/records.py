@@ -30,7 +30,7 @@ from slackwater.protocol.pauses import FULL_OF_TASKS, HUNG_DISK
 from slackwater.protocol.views import GroupReport, JobError
 from slackwater.protocol.workers import Health, ToWorker
 
-# A task's states, which `core.scheduler.running.transitions` explains. They are plain integers in
+# A task's states, which `core.scheduler.tasks.transitions` explains. They are plain integers in
 # this order because they are compared several times for each event.
 IDLE: Final = 0
 WAITING: Final = 1
@@ -77,7 +77,7 @@ class Result:
     waiters: Sequence[Task] | None  # waiting tasks that are checked once it is ready
     watchers: list[Callable[[Result], None]] | None
     watched: bool  # a client has asked to hear of its end
-    asked: int  # since then, whether its program saw that: see `core.scheduler.again.unseen`
+    asked: int  # since then, whether its program saw that: see `core.scheduler.tasks.unseen`
     awaits_save: bool  # so one of its holds is the scheduler's own
     stays: bool  # in the process that made it; the copy on record is only a stub
     delivered: int  # once a user has it, or something made from it: the write that says so
@@ -394,7 +394,7 @@ class Attempt(Struct, gc=False, eq=False):
 
 
 class Wait(Enum):
-    """Why a task starts nowhere, whatever its inputs: see `core.scheduler.running.waits`."""
+    """Why a task starts nowhere, whatever its inputs: see `core.scheduler.tasks.waits`."""
 
     STRAY = "an earlier run of it may still be going"
     FOLLOWER = "a run that took its earlier result is being stopped"

@@ -1,4 +1,4 @@
-"""The lease under which a worker's tasks run. The other end is `core.scheduler.fleet.leases`."""
+"""The lease under which a worker's tasks run. The other end is `core.scheduler.base.leases`."""
 
 from __future__ import annotations
 

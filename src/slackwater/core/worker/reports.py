@@ -1,6 +1,6 @@
 """How a worker's runs ended, kept until a scheduler has that on record.
 
-The other end is `core.scheduler.serving.recording`.
+The other end is `core.scheduler.workers.recording`.
 """
 
 from __future__ import annotations

@@ -14,13 +14,14 @@ from slackwater.protocol.live import LARGE_VALUE, MOST_UNDONE, Hold, Loaded, Sta
 from slackwater.protocol.slots import Placed
 from slackwater.serialization import is_plain_data, pickle_bytes
 from slackwater.system.collector import collector_paused
-from slackwater.task import descriptors, forking, staying
-from slackwater.task.draws import Given, Noting
-from slackwater.task.imports import import_quietly, library_modules
+from slackwater.task import staying
+from slackwater.task.data.draws import Given, Noting
+from slackwater.task.data.mapping import ArenaMap
+from slackwater.task.data.outputs import SpillFile
 from slackwater.task.live import native
 from slackwater.task.live.loading import CHEAP, LEAST_LAID_OUT, load_if_costly
-from slackwater.task.mapping import ArenaMap
-from slackwater.task.outputs import SpillFile
+from slackwater.task.process import descriptors, forking
+from slackwater.task.process.imports import import_quietly, library_modules
 
 if TYPE_CHECKING:
     from slackwater.task.live.watch import Watch

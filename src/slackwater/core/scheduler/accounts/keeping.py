@@ -13,7 +13,7 @@ from slackwater.core.scheduler.accounts.account import REPORTED, Account, Levels
 from slackwater.core.scheduler.accounts.closing import Closing
 from slackwater.core.scheduler.accounts.jobs import is_running, job_record, row_name
 from slackwater.core.scheduler.accounts.reading import add_up, report_of
-from slackwater.core.scheduler.serving.quota import Quota
+from slackwater.core.scheduler.base.quota import Quota
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.job_search import search
 from slackwater.core.state.records import Job, Session, Worker

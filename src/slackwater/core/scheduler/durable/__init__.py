@@ -6,12 +6,12 @@ from collections.abc import Iterable, Mapping, Sequence
 from functools import partial
 from itertools import chain, pairwise
 
+from slackwater.core.scheduler.base.quota import LITERAL
 from slackwater.core.scheduler.durable.files import Files
 from slackwater.core.scheduler.durable.holds import Holds
 from slackwater.core.scheduler.durable.scripts import ScriptRows
 from slackwater.core.scheduler.durable.shared import Shared
 from slackwater.core.scheduler.engine import Engine
-from slackwater.core.scheduler.serving.quota import LITERAL
 from slackwater.core.state.records import Batch, Session
 from slackwater.core.state.specs import Specs
 from slackwater.core.state.stored import (

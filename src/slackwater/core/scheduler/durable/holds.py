@@ -4,11 +4,11 @@ from __future__ import annotations
 
 from collections.abc import Sequence
 
-from slackwater.core.scheduler.chores import Chore
+from slackwater.core.scheduler.base.chores import Chore
+from slackwater.core.scheduler.base.quota import LITERAL
 from slackwater.core.scheduler.durable.wants import Wants
 from slackwater.core.scheduler.engine import Engine
-from slackwater.core.scheduler.running.transitions import is_worth_shelving
-from slackwater.core.scheduler.serving.quota import LITERAL
+from slackwater.core.scheduler.tasks.transitions import is_worth_shelving
 from slackwater.core.state import facts
 from slackwater.core.state.facts import Fact
 from slackwater.core.state.records import Job, Result, Session

@@ -5,8 +5,8 @@ from __future__ import annotations
 from bisect import insort
 from collections import deque
 
+from slackwater.core.scheduler.base.quota import Quota
 from slackwater.core.scheduler.durable.holds import Holds
-from slackwater.core.scheduler.serving.quota import Quota
 from slackwater.core.state.stored import Shelf, StoredItem, StoredReceipt
 from slackwater.protocol.base import session_of
 

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Iterable
 
-from slackwater.core.scheduler.again.strays import Strays
+from slackwater.core.scheduler.tasks.strays import Strays
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Worker
 from slackwater.protocol.coordination import Process

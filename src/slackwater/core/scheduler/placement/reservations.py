@@ -11,6 +11,7 @@ from itertools import islice
 from typing import NamedTuple
 
 from slackwater.config.limits import SCRIPT_PLACES
+from slackwater.core.scheduler.base.tuning import RESERVED_A_SLOT, WORKERS_COMPARED
 from slackwater.core.scheduler.placement import Placements
 from slackwater.core.scheduler.placement.constraints import (
     avoids,
@@ -26,7 +27,6 @@ from slackwater.core.scheduler.placement.constraints import (
 from slackwater.core.scheduler.placement.estimate import ending
 from slackwater.core.scheduler.placement.places import Places
 from slackwater.core.scheduler.placement.queues import Queue, drop_empty, priority
-from slackwater.core.scheduler.tuning import RESERVED_A_SLOT, WORKERS_COMPARED
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.notes import note_parked
 from slackwater.core.state.records import RESERVING, Task, Worker

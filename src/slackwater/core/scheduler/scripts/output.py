@@ -7,8 +7,8 @@ from collections import Counter
 from math import inf
 
 from slackwater.config.limits import KIB, MIB
+from slackwater.core.scheduler.base.quota import Quota
 from slackwater.core.scheduler.durable import Durable
-from slackwater.core.scheduler.serving.quota import Quota
 from slackwater.core.state.stored import Shelf, StoredOutput
 from slackwater.protocol.scripts import HEAD_BYTES, TAIL_BYTES
 

@@ -11,13 +11,13 @@ from itertools import chain, islice
 
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.exposure import exchange_of
-from slackwater.core.scheduler.recovering.absences import Absences
-from slackwater.core.scheduler.recovering.claims import Claims
 from slackwater.core.scheduler.storing.deposits import Deposits, can_be_stored
 from slackwater.core.scheduler.storing.last_copies import LastCopies
 from slackwater.core.scheduler.storing.rows import Rows
 from slackwater.core.scheduler.storing.upkeep import Upkeep
 from slackwater.core.scheduler.storing.witness import Witness
+from slackwater.core.scheduler.tasks.absences import Absences
+from slackwater.core.scheduler.tasks.inventories import Claims
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Result, Worker
 from slackwater.protocol.store import Errand

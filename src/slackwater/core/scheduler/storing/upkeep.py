@@ -5,9 +5,9 @@ from __future__ import annotations
 
 from functools import partial
 
-from slackwater.core.scheduler.recovering.absences import THE_STORE, Absences
-from slackwater.core.scheduler.recovering.claims import Claims
 from slackwater.core.scheduler.storing.rows import Rows, row_of
+from slackwater.core.scheduler.tasks.absences import THE_STORE, Absences
+from slackwater.core.scheduler.tasks.inventories import Claims
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Result, Worker
 from slackwater.protocol.store import Errand

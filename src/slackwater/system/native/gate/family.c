@@ -107,7 +107,7 @@ static int find_tie(void) {
 /* For a fork that has become a task process, whose group the worker ties. */
 void untie_group(void) { syscall(SYS_close, find_tie()); }
 
-/* Has the group that this process leads killed when the worker dies: see runtime/ties.py.
+/* Has the group that this process leads killed when the worker dies: see runtime/worker/ties.py.
  * Returns the descriptor that it must keep for that, or -1 if it has made none. */
 int tie_group(void) {
     if (!page || !*page->ties || getpgrp() != getpid() || getpid() == page->root || find_tie() >= 0) return -1;

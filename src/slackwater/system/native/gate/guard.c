@@ -9,7 +9,7 @@
  * may have hung up, and a second run needs its locks. It ends every tree once the worker has gone.
  *
  * The worker starts it by preloading this library into an interpreter that never gets to run, and
- * sends it each tree's page on its standard input. See runtime/guard.py and journal/guard.md.
+ * sends it each tree's page on its standard input. See runtime/worker/guard.py and journal/guard.md.
  */
 #include "gate.h"
 

@@ -1,6 +1,6 @@
 /* Shows what a teardown and its programs do to files, and which servers they talk to.
  *
- * The rules are in task/claims.py and task/servers.py.
+ * The rules are in task/plugins/claims.py and task/plugins/servers.py.
  */
 #include "fence.h"
 

@@ -16,7 +16,7 @@
 #include <time.h>
 
 /* Parts of the names of the libraries that start their threads again in a fork, or have them ended
- * before it (see task/forking.py). libstdc++ starts Arrow's, in builds that don't include it. */
+ * before it (see task/process/forking.py). libstdc++ starts Arrow's, in builds that don't include it. */
 static const char *const FORKABLE[] = {"libpython", "blas", "libgomp", "libomp", "libiomp",
                                        "libarrow.", "libstdc++"};
 

@@ -1,0 +1,1 @@
+"""Clients' sessions, and the changes and questions that they send."""

@@ -1,0 +1,1 @@
+"""Which scheduler may lead, and which leaders' writes its state folder has."""

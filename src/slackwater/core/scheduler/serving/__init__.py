@@ -1,1 +1,0 @@
-"""Clients: their messages, the news and results that they get, their questions and their quotas."""

@@ -1,0 +1,277 @@
+"""Runs exchange tasks, whose results are sections of blocks that stay where they were made.
+
+The scheduler keeps no record of a piece. It asks each holder once for the summed sizes of its
+blocks' sections, and tells each reader where the blocks are: see `blocks.py`.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from heapq import heapify, heappop, heapreplace
+from itertools import count
+from statistics import median
+
+from slackwater.config.limits import MIB
+from slackwater.core.replicas.arbiter import Arbiter
+from slackwater.core.replicas.tuning import ORDER_SECONDS
+from slackwater.core.scheduler.tasks.blocks import Measurement, Sources, is_readable, is_sound
+from slackwater.core.scheduler.tasks.failures import Failures
+from slackwater.core.scheduler.tasks.generations import Generations
+from slackwater.core.scheduler.tasks.transitions import Transitions
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import DONE, WAITING, Result, Task, Worker
+from slackwater.exchange.blocks import GATHERED_HEAD
+from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.exchanges import Assemble, SectionSizes, Stalled
+from slackwater.protocol.workers import Locate
+
+LARGEST_OUTPUT = 0.8  # of a cap. It is gathered whole, though a merge can then read it in slices
+SKEWED = 3  # times the median output
+# An exchange fails early once its blocks take FILLED of all capacity, and point to MARGIN times it.
+FILLED, MARGIN = 0.4, 1.5
+REST_SECONDS_A_BLOCK = 2e-5  # between two reviews of an exchange, each of which looks at them all
+
+
+@dataclass(slots=True, eq=False)
+class _Open:
+    """An exchange whose blocks have all been made, though some may have been lost since."""
+
+    task: Task
+    measurement: Measurement
+    lost: set[Result]  # blocks that are being made again, or fetched
+    has_news: bool = False  # of those, since the last review
+    sources: Sources | None = None  # once it has a reader
+    rests_until: float = 0.0
+
+
+class Exchanges:
+    """An exchange stays open when it loses a block. Only the results that may have a part in that
+    block wait for it. It starts over if the block fails, or comes back as other bytes.
+    """
+
+    used_up: Callable[[Task], None]  # see Checkpoints
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        states: Transitions,
+        generations: Generations,
+        failures: Failures,
+        arbiter: Arbiter,
+    ) -> None:
+        self._cluster = cluster
+        self._states = states
+        self._arbiter = arbiter
+        self._generations = generations
+        self._failures = failures
+        self._open: dict[int, _Open] = {}
+        self._rounds = count(1)
+        self._away: dict[str, tuple[float, int]] = {}  # when each worker left, and its most room
+
+    def fetch_blocks(self, task: Task) -> bool:
+        """Asks workers for those that can be had only from the state folder or the store.
+
+        False if some have no holder, and none of its own workers is fetching any of them.
+        """
+        cluster, coming = self._cluster, self._arbiter.coming
+        environment = task.group.session.environment
+        kept = (e for e in task.deps if e.ready and (e.is_at_scheduler or cluster.objects.of(e)))
+        stranded = [each for each in kept if all(w.unreachable for w in each.holders or ())]
+        if wanted := [e for e in stranded if all(w.silent for w in coming.get(e.key, ()))]:
+            self._spread(wanted, environment)
+        unheld = [each for each in stranded if not each.holders]
+        fetchers = (worker for each in unheld for worker in coming.get(each.key, ()))
+        return not unheld or any(each.environment == environment for each in fetchers)
+
+    def _spread(self, blocks: list[Result], environment: str) -> None:
+        """Each to the worker that then has most room left, unless it has lately declined."""
+        cluster, reason = self._cluster, "an exchange reads only from workers"
+        able = (w for w in cluster.workers.values() if w.open and w.environment == environment)
+        heap = [(self._fullness(worker), at, worker) for at, worker in enumerate(able)]
+        heapify(heap)
+        for block in blocks if heap else ():
+            _, at, worker = heap[0]
+            if self._arbiter.add(block, worker, reason, to_disk=True):
+                heapreplace(heap, (self._fullness(worker), at, worker))
+            elif heappop(heap) and not heap:
+                return
+
+    def _fullness(self, worker: Worker) -> tuple[bool, int]:
+        has_declined = self._cluster.now - worker.declined_at < ORDER_SECONDS
+        return has_declined, worker.stored + worker.asked_bytes - worker.capacity
+
+    def start(self, task: Task) -> None:
+        measurement = Measurement(self._cluster, task, self._rounds)
+        self._open[task.key] = _Open(task, measurement, _lost_blocks(task))
+        measurement.ask()
+
+    def lose(self, task: Task, block: Result) -> None:
+        exchange = self._open[task.key]
+        exchange.lost.add(block)
+        exchange.has_news = True
+
+    def end(self, task: Task) -> None:
+        exchange = self._open.pop(task.key, None)
+        if exchange and exchange.sources:
+            exchange.sources.close()
+            if not task.needed:
+                self.used_up(task)
+
+    def measured(self, worker: Worker, answer: SectionSizes) -> None:
+        if (exchange := self._open.get(answer.exchange)) and exchange.task.state != DONE:
+            exchange.measurement.take(worker, answer)
+            if exchange.measurement.is_complete:
+                self._finish(exchange)
+
+    def locate(self, worker: Worker, locate: Locate) -> bool:
+        """Tells a worker how to put a result together. False if no open exchange has it.
+
+        One that has begun to may go on, even while the result lacks a block.
+        """
+        cluster = self._cluster
+        result = cluster.result(locate.key) if self._open else None
+        if result is None or result.checksum != locate.checksum:
+            return False
+        task, exchange = result.task, self._open.get(result.task.key)
+        if (
+            exchange is None
+            or task.state != DONE
+            or not (result.ready or locate.failed is not None)
+        ):
+            return False
+        if exchange.sources is None:
+            checksums = exchange.measurement.checksums
+            exchange.sources = Sources(cluster, task.key, checksums)
+            exchange.has_news |= bool(_lost_blocks(task))
+        elif locate.failed is not None and exchange.sources.is_outdated(locate.failed):
+            exchange.sources.revise()
+            exchange.has_news = True
+        exchange.sources.tell(worker)
+        cluster.tell(worker, Assemble(result.key, task.key, task.sections[result.key - task.key]))
+        if locate.failed is None:
+            cluster.totals.bytes_exchanged += result.size
+            task.group.report.bytes_exchanged += result.size
+            reason = f"a task there takes it, so it is gathered from {len(task.deps):,} blocks"
+            cluster.note("gather", result, worker, reason)
+        return True
+
+    def stalled(self, worker: Worker, stalled: Stalled) -> None:
+        """They give up their places in its window, and go back if they have reserved more."""
+        for task in filter(None, map(worker.assigned.get, stalled.keys)):
+            if task.reserves:
+                self._states.recall(task, stop=False)
+            else:
+                self._states.secede(task, worker)
+
+    def left(self, worker: Worker) -> None:
+        self._away[worker.name] = self._cluster.now, _most_room(worker)
+        for exchange in self._open.values():
+            if exchange.sources:
+                exchange.has_news |= exchange.sources.left(worker)
+
+    def tick(self) -> None:
+        has_unsound = bool(self._open) and not all(map(is_sound, self._cluster.workers.values()))
+        for exchange in list(self._open.values()):
+            if self._cluster.now >= exchange.rests_until:
+                self._review(exchange, has_unsound)
+        if self._away and not self._failures.absences.may_bring_room:
+            lately = self._cluster.now - self._cluster.settings.full_timeout
+            self._away = {name: each for name, each in self._away.items() if each[0] > lately}
+        if self._cluster.stored > FILLED * self._cluster.capacity > 0:
+            self._fail_if_too_large()
+
+    def _fail_if_too_large(self) -> None:
+        """Looks at the exchange that some worker's latest result is a block of.
+
+        Room that may come back counts: that of workers which have just left, and of full disks.
+        """
+        cluster = self._cluster
+        latest = (next(reversed(w.held.values())) for w in cluster.workers.values() if w.held)
+        users = (each.dependents[0] for each in latest if each.dependents)
+        if (task := next((t for t in users if t.sections and t.state == WAITING), None)) is None:
+            return
+        made = [block.size for block in task.deps if block.ready]
+        teams = task.options.team[1] if task.options and task.options.team else 1
+        size = teams * sum(made)
+        capacity = sum(map(_most_room, cluster.workers.values()))
+        capacity += sum(each[1] for name, each in self._away.items() if name not in cluster.workers)
+        # Partitions are uneven, so only a wide margin is believed. The rest fail once disks fill.
+        if size > FILLED * capacity and len(made) < FILLED / MARGIN * len(task.deps):
+            text = (
+                f"is an exchange of about {size * len(task.deps) // len(made) // MIB:,} MiB, and "
+            )
+            text += f"the workers' memory and disks hold {capacity // MIB:,} MiB"
+            self._failures.fail(task, Failure(Cause.NO_ROOM, text))
+
+    def _review(self, exchange: _Open, has_unsound: bool) -> None:
+        task, sources = exchange.task, exchange.sources
+        # Of a lost block, that it is back, has failed, or is to be fetched.
+        has_news = exchange.has_news or any(e.ready or e.task.failure for e in exchange.lost)
+        is_outdated = has_unsound and sources is not None and sources.is_outdated()
+        if not (has_news or is_outdated or task.state != DONE):
+            return
+        exchange.lost, exchange.has_news = _lost_blocks(task), False
+        exchange.rests_until = self._cluster.now + REST_SECONDS_A_BLOCK * len(task.deps)
+        has_failed = any(block.task.failure for block in exchange.lost)
+        if has_failed or not (exchange.measurement.is_current and self.fetch_blocks(task)):
+            self._states.wait_again(task)  # it then fails with its block, or for lack of room
+        elif task.state != DONE:
+            exchange.measurement.ask()
+        else:
+            self._update_results(exchange)
+            if sources:
+                sources.revise()
+
+    def _update_results(self, exchange: _Open) -> None:
+        """Those that the lost blocks' holders had no bytes for are ready all the same."""
+        task, lacking = exchange.task, exchange.measurement.sizes(only_beside=exchange.lost)
+        for result, section in zip(task.results, task.sections, strict=True):
+            self._states.set_ready(result, not (lacking and lacking[section]))
+
+    def _finish(self, exchange: _Open) -> None:
+        task, by_section = exchange.task, exchange.measurement.sizes()
+        if not exchange.measurement.is_current:
+            self._states.wait_again(task)
+            return
+        if max(task.sections) >= len(by_section):
+            self._failures.fail(task, Failure(Cause.REFUSED, "names a section that no block has"))
+            return
+        sizes = [GATHERED_HEAD + by_section[section] for section in task.sections]
+        cap = max(worker.memory_limit for worker in self._cluster.workers.values())
+        if max(sizes) > LARGEST_OUTPUT * cap:
+            output = _describe(max(sizes), by_section)
+            text = f"{output}, and fits no worker's cap of {cap // MIB:,} MiB"
+            self._failures.fail(task, Failure(Cause.MEMORY, text))
+        else:
+            self._generations.finish_exchange(task, sizes)
+            if exchange.lost:
+                self._update_results(exchange)
+
+
+def _lost_blocks(task: Task) -> set[Result]:
+    return {block for block in task.deps if not is_readable(block)}
+
+
+def _most_room(worker: Worker) -> int:
+    health = worker.health
+    return health.room + max(health.on_disk + health.disk_room, health.disk_size)
+
+
+def with_skew_named(task: Task, failure: Failure) -> Failure:
+    """Adds to a task's shortage of memory that it took a skewed output, if it did."""
+    for taken in task.deps if failure.cause is Cause.MEMORY else ():
+        if taken.task.sections:
+            sizes = [each.size for each in taken.task.results]
+            if taken.size > SKEWED * median(sizes):
+                failure.text += f"; its exchange {_describe(taken.size, sizes)}"
+                break
+    return failure
+
+
+def _describe(size: int, sizes: list[int]) -> str:
+    usual = median(sizes)
+    output = f"has an output of {size / MIB:,.0f} MiB"
+    if size > SKEWED * usual:
+        return f"{output} where the median is {usual / MIB:,.1f} (skew: a few keys have most rows)"
+    return f"{output} (there is no skew, so ask for more partitions)"

@@ -1,0 +1,93 @@
+"""Stops the tasks that an unfinished run had submitted, before its own task starts again."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterator
+
+from slackwater.core.scheduler.tasks.lifecycle import Lifecycle
+from slackwater.core.scheduler.tasks.transitions import Transitions
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import FORGOTTEN, RUNNING, Result, Session, Task, Wait, Worker
+from slackwater.protocol.tasks import Restarting
+
+NOBODY = -1  # in place of a worker's process
+
+
+class Offspring:
+    """A lease holds a run still, but not its children on other workers. The next run submits them
+    afresh, so they would write the same files. Those that something else wants are spared."""
+
+    release: Callable[[Session, Result], None]  # set by the owner of holds
+
+    def __init__(self, cluster: Cluster, states: Transitions, lifecycle: Lifecycle) -> None:
+        self._cluster = cluster
+        self._states = states
+        self._lifecycle = lifecycle
+        self._stopping: dict[int, list[Task]] = {}  # by the key of the task that waits for that
+        self._restarting: dict[int, tuple[Worker, Restarting]] = {}  # likewise
+
+    def leave(self, parent: Task) -> None:
+        """Its run has got to its end, and its process may have a use for what it submitted."""
+        self._cluster.offspring.pop(parent.key, None)
+
+    def stop(self, parent: Task) -> None:
+        """It is about to run. If it had children, it waits until they have ended."""
+        if family := self._call_off_children(parent):
+            parent.sent_to = NOBODY  # so that the earlier run never goes on without them
+            self._await(parent, family)
+
+    def restarting(self, worker: Worker, question: Restarting) -> None:
+        """The same for a task that its worker starts again by itself."""
+        if (parent := worker.task(question.key)) is None:
+            self._cluster.recall(worker, [question.key])
+        elif (family := self._call_off_children(parent)) or parent.key in self._stopping:
+            self._restarting[parent.key] = worker, question
+            self._await(parent, family)
+        else:
+            self._cluster.tell(worker, question)
+
+    def _await(self, parent: Task, family: list[Task]) -> None:
+        if parent.key not in self._stopping:
+            self._states.waits.add(parent.key, Wait.CHILDREN)
+        self._stopping.setdefault(parent.key, []).extend(family)
+
+    def _call_off_children(self, parent: Task) -> list[Task]:
+        children = self._cluster.offspring.pop(parent.key, ())
+        if parent.made and not self._states.reruns.is_unfinished(parent):
+            return []
+        ordered = sorted(children, key=lambda each: -each.key)  # each before its inputs
+        for task in ordered:
+            if task.state == FORGOTTEN:
+                continue
+            session = task.group.session
+            for result in task.results:
+                if result.key in session.held:
+                    self.release(session, result)
+            self._lifecycle.call_off(task.result)
+        for task in ordered:
+            if task.key in self._cluster.waits and not (task.needed or task.made):
+                self._states.strays.stop(task)
+        return ordered
+
+    def tick(self) -> None:
+        self._cluster.prune_offspring()
+        for key, family in list(self._stopping.items()):
+            for task in family:  # which grows. One that is spared keeps its own children
+                if not task.needed:
+                    family += self._call_off_children(task)
+            family[:] = [task for task in family if self._runs_unwanted(task)]
+            for task in family:
+                if task.state == RUNNING:
+                    self._lifecycle.call_off(task.result)
+            if not family:
+                del self._stopping[key]
+                self._states.waits.remove(key, Wait.CHILDREN)
+                if (asked := self._restarting.pop(key, None)) and asked[0].alive:
+                    self._cluster.tell(*asked)
+
+    def waits(self) -> Iterator[tuple[int, Wait]]:
+        return ((key, Wait.CHILDREN) for key in self._stopping)
+
+    def _runs_unwanted(self, task: Task) -> bool:
+        may_be_unwanted = task.active and (not task.needed or bool(self._states.called_off))
+        return may_be_unwanted or task.key in self._cluster.waits

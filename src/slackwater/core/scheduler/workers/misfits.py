@@ -1,0 +1,180 @@
+"""Finds the workers on which tasks fail that succeed elsewhere, as one without a mount does."""
+
+from __future__ import annotations
+
+from collections import Counter
+from dataclasses import dataclass, field
+from itertools import islice
+
+from slackwater.core.scheduler.base.tuning import MOST_DOUBLINGS, SHUN_SECONDS
+from slackwater.core.scheduler.placement.constraints import avoids, eligible, tied_to
+from slackwater.core.scheduler.workers.membership import Membership
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import FORGOTTEN, Group, Task, Worker
+from slackwater.core.state.speeds import MOST_NAMED
+from slackwater.protocol.base import Failure
+
+CHOICES = 8  # workers among which a failed task's next try is placed
+MOST_FOLLOWED = 4_096  # failed tasks that are followed to their next try; the latest
+LEAST_PROVEN = 4  # tasks that failed on a worker and then succeeded elsewhere
+LEAST_UNTRIED = 64  # or that were not tried again: more than a run of neighbours with bad input
+REMEMBERED_SECONDS = 600.0  # after a worker's latest failure
+MOST_FAILING = 0.4  # of the other machines; if tasks fail on more, the fault is the tasks'
+
+
+@dataclass(slots=True)
+class _Record:
+    """The failures on one worker of one user's tasks of one name, in any of their jobs."""
+
+    group: Group  # the latest, with its error and time
+    error: str = ""
+    at: float = 0.0
+    failed: int = 0
+    proven: int = 0  # of those, that have since succeeded elsewhere
+    excused: int = 0  # of those, when it was last judged
+
+
+@dataclass(slots=True)
+class _Tries:
+    workers: list[Worker] = field(default_factory=list)  # where it failed
+    steered: list[str] | None = None
+    least_cap: int = 0
+
+
+class Misfits:
+    """A failed task's next try goes to the machines where it has failed least. A worker that has
+    only failed a group's tasks, which the other machines run, is avoided by that user's tasks.
+    It may only lack what that user needs, so it takes a second user to have it shunned by all."""
+
+    def __init__(self, cluster: Cluster, membership: Membership) -> None:
+        self._cluster = cluster
+        self._membership = membership
+        self._tries: dict[Task, _Tries] = {}
+        self._records: dict[tuple[str, str], dict[Worker, _Record]] = {}
+        self._verdicts: dict[tuple[Worker, str], tuple[int, float]] = {}  # how many, and until when
+        self._turn = 0
+
+    def failed(self, task: Task, worker: Worker, failure: Failure) -> None:
+        """It raised or crashed, and may be tried again, by its `retries` or by its user."""
+        if task.in_gang or len(self._cluster.workers) < 2:
+            return
+        tries = self._tries.get(task) or _Tries()
+        tries.workers.append(worker)
+        if self._cluster.steered.get(task.key) is not tries.steered:  # for want of memory
+            tries.least_cap = worker.memory_limit
+        if not (others := self._elsewhere(task, tries)):
+            return
+        self._tries[task] = tries
+        tries.steered = self._cluster.steered[task.key] = others
+        if len(self._tries) > MOST_FOLLOWED:
+            self._forget(next(iter(self._tries)))
+        records = self._records.setdefault(_kind(task), {})
+        record = records.setdefault(worker, _Record(task.group))
+        record.group, record.at = task.group, self._cluster.now
+        record.error = failure.text.partition("\n")[0][:200]
+        record.failed += 1
+
+    def retried(self, task: Task) -> None:
+        """By its user."""
+        if (tries := self._tries.get(task)) and (others := self._elsewhere(task, tries)):
+            tries.steered = self._cluster.steered[task.key] = others
+
+    def tick(self) -> None:
+        for task, tries in list(self._tries.items()):
+            # A task that is forgotten keeps its marks, so even a brief result counts.
+            if task.made and not (task.active or task.failure):
+                for worker in set(tries.workers):
+                    record = self._records.get(_kind(task), {}).get(worker)
+                    if record is not None and worker.process != task.sent_to:
+                        record.proven += 1
+            elif task.state != FORGOTTEN:
+                if tries.steered and not task.active:  # every task pays while any is steered
+                    self._unsteer(task, tries)
+                continue
+            self._forget(task)
+        for kind, records in list(self._records.items()):
+            self._judge(records)
+            if not records:
+                del self._records[kind]
+        if self._verdicts:
+            self._end_avoiding()
+
+    def _end_avoiding(self) -> None:
+        cluster, avoided = self._cluster, self._cluster.avoided
+        for worker, user in [(worker, user) for worker, users in avoided.items() for user in users]:
+            alike = (w for w in cluster.workers.values() if w.environment is worker.environment)
+            others = (each for each in alike if each.worth_waiting_for)
+            is_needed = all(user in avoided.get(each, ()) for each in others)
+            if is_needed or not worker.alive or self._verdicts[worker, user][1] < cluster.now:
+                del avoided[worker][user]
+                self._membership.review(worker)
+        cluster.avoided = {worker: users for worker, users in avoided.items() if users}
+        self._verdicts = {key: each for key, each in self._verdicts.items() if key[0].alive}
+
+    def _forget(self, task: Task) -> None:
+        self._unsteer(task, self._tries.pop(task))
+
+    def _unsteer(self, task: Task, tries: _Tries) -> None:
+        if tries.steered and self._cluster.steered.get(task.key) is tries.steered:
+            del self._cluster.steered[task.key]
+        tries.steered = None
+
+    def _elsewhere(self, task: Task, tries: _Tries) -> list[str]:
+        failed_on = tries.workers
+        cluster, hosts = self._cluster, Counter(each.host for each in failed_on)
+        pool = cluster.find_workers(tied_to(task)) or list(cluster.workers.values())
+        turn = self._turn = (self._turn + CHOICES) % max(len(pool), 1)
+        best: dict[tuple[int, int, bool], list[str]] = {}
+        for each in pool[turn:] + pool[:turn]:
+            is_other = each.worth_waiting_for and each is not failed_on[-1]
+            if is_other and each.memory_limit >= tries.least_cap and eligible(cluster, task, each):
+                rank = hosts[each.host], failed_on.count(each), avoids(cluster, task, each)
+                best.setdefault(rank, []).append(each.name)
+                if not any(rank) and len(best[rank]) == CHOICES:
+                    break
+        return best[min(best)][:CHOICES] if best else []
+
+    def _judge(self, records: dict[Worker, _Record]) -> None:
+        for worker, record in list(records.items()):
+            is_known = worker.times_shunned or (worker, record.group.session.user) in self._verdicts
+            least = LEAST_PROVEN if is_known or worker in self._cluster.avoided else LEAST_UNTRIED
+            others_succeed = record.group.report.runs > 1
+            if not worker.alive or record.at < self._cluster.now - REMEMBERED_SECONDS:
+                del records[worker]
+            elif record.proven >= LEAST_PROVEN or (
+                others_succeed and record.failed >= record.excused + least
+            ):
+                record.proven, record.excused = 0, record.failed
+                if self._stands_out(worker, records) and not _has_lately_made(worker, record.group):
+                    self._avoid(worker, records.pop(worker))
+
+    def _stands_out(self, worker: Worker, records: dict[Worker, _Record]) -> bool:
+        cluster, least = self._cluster, records[worker].failed / LEAST_PROVEN
+        alike = [each for each, record in records.items() if record.failed >= least]
+        if len(cluster.hosts) > 1:
+            return len({each.host for each in alike}) - 1 <= MOST_FAILING * (len(cluster.hosts) - 1)
+        return len(alike) - 1 <= MOST_FAILING * (len(cluster.workers) - 1)
+
+    def _avoid(self, worker: Worker, record: _Record) -> None:
+        cluster, group, user = self._cluster, record.group, record.group.session.user
+        reason = f"{group.report.name} tasks fail there that succeed elsewhere ({record.error})"
+        if user not in (users := cluster.avoided.setdefault(worker, {})):
+            times = min(self._verdicts.get((worker, user), (0,))[0], MOST_DOUBLINGS)
+            self._verdicts[worker, user] = times + 1, cluster.now + SHUN_SECONDS * 2**times
+            users[user] = f"for {user}, as {reason}"
+            cluster.note("pause", None, worker, users[user])
+            sent = worker.assigned.values()
+            cluster.recall(worker, [each.key for each in sent if avoids(cluster, each, worker)])
+            if len(users) > 1:
+                self._membership.shun(worker, reason)
+        if len(named := group.job.slowed_by) < MOST_NAMED:
+            named[worker.host] = f"{worker.name} on {worker.host}: {reason}"
+
+
+def _has_lately_made(worker: Worker, group: Group) -> bool:
+    latest = islice(reversed(worker.held.values()), LEAST_UNTRIED)
+    return any(each.group is group and each.task.sent_to == worker.process for each in latest)
+
+
+def _kind(task: Task) -> tuple[str, str]:
+    return task.group.session.user, task.group.report.name

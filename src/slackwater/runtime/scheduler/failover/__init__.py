@@ -1,0 +1,1 @@
+"""Standbys, and how one of them takes over."""

@@ -1,0 +1,1 @@
+"""Moves results between a worker and its peers, or the store."""

@@ -1,0 +1,227 @@
+"""Puts one result of an exchange together in the arena, from every worker that has blocks."""
+
+from __future__ import annotations
+
+import asyncio
+import random
+import resource
+import time
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from slackwater.config.limits import MIB
+from slackwater.core.worker.effects import Copy, Gather, Redirect
+from slackwater.core.worker.events import Received
+from slackwater.exchange import blocks
+from slackwater.net.blobs import announced_size
+from slackwater.net.bulk import Threads
+from slackwater.net.links import Pool
+from slackwater.net.schedulers import Schedulers
+from slackwater.protocol.exchanges import NOWHERE, Blocks, GetSections, Holders
+from slackwater.protocol.workers import Awaited
+from slackwater.runtime.serving import Errands
+from slackwater.runtime.worker.arena import Arena
+from slackwater.runtime.worker.thrift import LinkThrift
+from slackwater.runtime.worker.transfer.packed_sections import receive_stretches
+from slackwater.runtime.worker.transfer.sections import Sections
+from slackwater.runtime.worker.transfer.senders import Senders
+from slackwater.serialization import buffer_head
+
+REQUESTS_A_SLOT = 6  # under way at once; more only overflow a machine that has many workers
+CAP_A_LINK = 4 * MIB // 3  # an encrypted link takes about 50 KiB at each end
+LINK_SECONDS = 30.0  # for which an unused link is kept: a holder's turn may come that seldom
+BUSY_SECONDS = 15.0  # more for a handshake, since giving up adds to a busy holder's work
+REQUEST_BLOCKS = 1_024  # so that a request stays within its limit
+RETRY_SECONDS = 0.2
+DETOUR_SECONDS = 30.0  # for which a holder that only the scheduler could reach is asked there
+
+
+@dataclass(slots=True, eq=False)
+class _Progress:
+    """What has arrived of one result. It is kept from one try to the next."""
+
+    copy: Copy
+    filled: int = blocks.GATHERED_HEAD
+    regions: list[tuple[int, int]] = field(default_factory=list)  # that were checked
+    done: set[int] = field(default_factory=set)  # blocks
+    holders: Holders = field(default_factory=list)  # the latest directory
+    requests: dict[asyncio.Task[bool], tuple[str, Blocks]] = field(default_factory=dict)
+
+    def claim(self, size: int) -> int:
+        if self.filled + size > self.copy.size:
+            raise ConnectionError("a holder sent more than the scheduler measured")
+        self.filled += size
+        return self.filled - size
+
+
+def count_links(cap: int) -> int:
+    """How many links to holders a worker keeps. It accepts as many from its readers."""
+    descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    return min(cap // CAP_A_LINK, descriptors // 4)
+
+
+class Gathering:
+    """Each `start` ends in one Received. What has arrived is never asked for again."""
+
+    def __init__(
+        self,
+        cap: int,
+        slots: int,
+        arena: Arena,
+        sections: Sections,
+        threads: Threads,
+        schedulers: Schedulers,
+        token: str,
+        ended: Callable[[Received | Awaited], None],
+    ) -> None:
+        self.address = ""  # this worker's own
+        self._arena = arena
+        self._sections = sections
+        self._threads = threads
+        self._schedulers = schedulers
+        self.senders = Senders(ended)
+        self._thrift = LinkThrift(threads.each)
+        self._ended = ended
+        self._pool = Pool(token, count_links(cap), LINK_SECONDS, BUSY_SECONDS)
+        self._turns = asyncio.Semaphore(REQUESTS_A_SLOT * slots)
+        self._links: dict[str, asyncio.Lock] = {}  # one request at a time to each holder
+        self._link_users: Counter[str] = Counter()
+        self._detours: dict[str, float] = {}  # until when
+        self._unfinished: dict[int, _Progress] = {}
+        self._running = Errands()
+        self._under_way: set[_Progress] = set()
+
+    def start(self, order: Gather) -> None:
+        progress = self._unfinished.pop(order.copy.key, None)
+        if progress is None or progress.copy is not order.copy:
+            progress = _Progress(order.copy)
+        progress.holders = order.holders
+        self._under_way.add(progress)
+        self._running.start(self._gather(progress, order.section))
+
+    def redirect(self, order: Redirect) -> None:
+        """Calls off only the requests for blocks that are now to be read elsewhere."""
+        listed = {address: set(held) for address, held in order.holders}
+        for progress in (each for each in self._under_way if each.holders is order.former):
+            progress.holders = order.holders
+            for request, (address, wanted) in progress.requests.items():
+                if not listed.get(address, set()).issuperset(wanted):
+                    request.cancel()
+
+    async def _gather(self, progress: _Progress, section: int) -> None:
+        """Its size is exact, so once that much has come, no other block has anything for it."""
+        copy, tried, failed = progress.copy, None, ""
+        while progress.holders is not tried and progress.filled < copy.size:
+            tried = progress.holders
+            failed = await self._ask_all(progress, section)
+            is_stuck = progress.holders is tried and progress.filled < copy.size
+            if is_stuck and tried and failed != NOWHERE:
+                await asyncio.sleep(RETRY_SECONDS)
+        self._under_way.remove(progress)
+        if progress.filled == copy.size:
+            head = buffer_head(copy.size - blocks.GATHERED_HEAD)
+            self._arena.view(copy.offset, blocks.GATHERED_HEAD)[:] = head
+            self._ended(Received(copy, "", intact=True))
+            return
+        self._unfinished = {k: e for k, e in self._unfinished.items() if e.copy.offset >= 0}
+        self._unfinished[copy.key] = progress
+        self._ended(Received(copy, failed, intact=False))
+
+    async def _ask_all(self, progress: _Progress, section: int) -> str:
+        """Returns a holder that failed, or else NOWHERE if a block is lacking."""
+        requests, lacking = [], ""
+        for address, held in progress.holders:
+            wanted = [e for e in held if e[0] not in progress.done] if progress.done else held
+            if address == NOWHERE:
+                lacking = NOWHERE
+            else:
+                starts = range(0, len(wanted), REQUEST_BLOCKS)
+                requests += [(address, wanted[at : at + REQUEST_BLOCKS]) for at in starts]
+        random.shuffle(requests)  # or every reader would start at the same holder
+        asking = progress.requests = {
+            asyncio.create_task(self._ask(progress, section, *each)): each for each in requests
+        }
+        await asyncio.gather(*asking, return_exceptions=True)
+        self._close_gaps(progress)
+        failed = (at for it, (at, _) in asking.items() if it.cancelled() or not it.result())
+        return next(failed, lacking)
+
+    async def _ask(self, progress: _Progress, section: int, holder: str, wanted: Blocks) -> bool:
+        self._link_users[holder] += 1
+        try:
+            async with self._links.setdefault(holder, asyncio.Lock()), self._turns:
+                if holder == self.address:
+                    return await self._copy_own(progress, section, wanted)
+                return await self._fetch(progress, GetSections(section, wanted, holder))
+        finally:
+            self._link_users[holder] -= 1
+            if not self._link_users[holder]:
+                del self._link_users[holder], self._links[holder]
+
+    async def _copy_own(self, progress: _Progress, section: int, wanted: Blocks) -> bool:
+        try:
+            pieces, size = await self._sections.locate(section, wanted)
+            start = progress.claim(size)
+            await self._sections.copy(pieces, self._view(progress, start, size))
+        except OSError:
+            return False
+        progress.regions.append((start, size))
+        progress.done.update(key for key, _ in wanted)
+        return True
+
+    async def _fetch(self, progress: _Progress, request: GetSections) -> bool:
+        """Asks the holder twice, as it may be busy or a kept link stale; then the scheduler."""
+        holder, region = request.holder, None
+        direct = self._detours.get(holder, 0.0) < time.monotonic()
+        routes = [(holder, False), (holder, True)] if direct else []
+        routes.append((self._schedulers.leader, True))
+        while routes:
+            target, fresh = routes.pop(0)
+            try:
+                async with self._pool.channel(target, fresh=fresh) as channel:
+                    channel.threads = self._threads
+                    is_far = channel.encrypted and target == holder
+                    request.worth = self._thrift.worth if is_far else 0.0
+                    if is_far:
+                        self.senders.begin(channel, holder)
+                    try:
+                        channel.send(request)
+                        if (size := await announced_size(channel)) < 0:
+                            return False
+                        if region is None or region[1] != size:
+                            region = progress.claim(size), size
+                        arriving = blocks.Arriving(view := self._view(progress, *region))
+                        if is_far:
+                            await receive_stretches(channel, view, arriving.seen, self._thrift)
+                        else:
+                            await channel.receive_into(view, arriving.seen)
+                        self.senders.end(channel, arrived=True)
+                    finally:
+                        self.senders.end(channel, arrived=False)
+            except OSError:
+                continue
+            if arriving.is_intact:
+                if direct and target != holder:
+                    self._detours[holder] = time.monotonic() + DETOUR_SECONDS
+                progress.regions.append(region)
+                progress.done.update(key for key, _ in request.blocks)
+                return True
+            if not request.checked:  # the holder must find out whether its block is damaged
+                request.checked = True
+                routes.insert(0, (target, fresh))
+        self._detours.pop(holder, None)
+        return False
+
+    def _close_gaps(self, progress: _Progress) -> None:
+        """Requests that broke off leave gaps between the regions that arrived."""
+        at = blocks.GATHERED_HEAD
+        for start, size in sorted(progress.regions):
+            if start != at:
+                self._view(progress, at, size)[:] = self._view(progress, start, size)
+            at += size
+        progress.filled = at
+        progress.regions = [(blocks.GATHERED_HEAD, at - blocks.GATHERED_HEAD)]
+
+    def _view(self, progress: _Progress, start: int, size: int) -> memoryview:
+        return self._arena.view(progress.copy.offset + start, size)

@@ -1,0 +1,1 @@
+"""Maps a task's inputs, and stores its result."""

@@ -1,0 +1,278 @@
+"""Shows `Effects` what is read, written and removed on S3, through botocore or Arrow.
+
+A replay's uploads are left out. A second run is stopped before any other change to an older object.
+"""
+
+from __future__ import annotations
+
+import sys
+from collections.abc import Callable
+from functools import wraps
+from typing import TYPE_CHECKING, Any
+
+from slackwater.system import sources, writes
+from slackwater.system.imports import after_import
+from slackwater.task.plugins import claims
+
+if TYPE_CHECKING:
+    from slackwater.task.effects.tracking import Effects
+
+_MAKING = ("PutObject", "CopyObject", "CompleteMultipartUpload")
+_IN_PARTS = ("CreateMultipartUpload", "UploadPart", "UploadPartCopy", "AbortMultipartUpload")
+_REMOVING = ("DeleteObject", "DeleteObjects")
+_UPLOADING = (*_MAKING, *_IN_PARTS)
+_LEFT_OUT_OF_ARROW: dict[str, Callable[[], object]] = {  # with what each returns instead
+    "open_output_stream": lambda: sys.modules["pyarrow"].MockOutputStream(),
+    "copy_file": lambda: None,
+}
+
+Use = Callable[[Any, str], None]  # given one of Arrow's S3 file systems, and a path in it
+
+
+class Buckets:
+    def __init__(self, effects: Effects) -> None:
+        self._effects = effects
+        after_import("botocore.client", self._watch_boto, needed_by="botocore.client")
+        after_import("aiobotocore.client", self._watch_aioboto, needed_by="aiobotocore.client")
+        after_import("pyarrow._s3fs", self._watch_arrow, needed_by="pyarrow._s3fs")
+        after_import("pyarrow.fs", self._watch_copies, needed_by="pyarrow.fs")
+        after_import("pyarrow.dataset", self._watch_datasets, needed_by="pyarrow.dataset")
+
+    def _watch_boto(self, module: Any) -> None:
+        call = module.BaseClient._make_api_call
+
+        @wraps(call)
+        def check_and_call(client: Any, operation_name: str, api_params: Any) -> Any:
+            if self._effects.replays and operation_name in _UPLOADING:
+                return _as_if_uploaded()
+            for named in self._at_risk(operation_name, api_params):
+                try:
+                    self._check(named, call(client, "HeadObject", named))
+                except client.exceptions.ClientError as error:
+                    self._check(named, error.response)
+            with self._effects.guarding(operation_name in (*_UPLOADING, *_REMOVING)):
+                answer = call(client, operation_name, _signed(operation_name, api_params))
+            return self._note(operation_name, api_params, answer)
+
+        module.BaseClient._make_api_call = check_and_call
+
+    def _watch_aioboto(self, module: Any) -> None:
+        call = module.AioBaseClient._make_api_call
+
+        @wraps(call)
+        async def check_and_call(client: Any, operation_name: str, api_params: Any) -> Any:
+            if self._effects.replays and operation_name in _UPLOADING:
+                return _as_if_uploaded()
+            for named in self._at_risk(operation_name, api_params):
+                try:
+                    head = await call(client, "HeadObject", named)
+                except client.exceptions.ClientError as error:
+                    head = error.response
+                self._check(named, head)
+            with self._effects.guarding(operation_name in (*_UPLOADING, *_REMOVING)):
+                answer = await call(client, operation_name, _signed(operation_name, api_params))
+            return self._note(operation_name, api_params, answer)
+
+        module.AioBaseClient._make_api_call = check_and_call
+
+    def _at_risk(self, operation: str, request: Any) -> list[dict[str, Any]]:
+        if not self._effects.is_fenced:
+            return []
+        return [
+            each
+            for each in _changed_by(operation, request)
+            if _path(each) not in self._effects.made
+        ]
+
+    def _check(self, named: dict[str, Any], head: Any) -> None:
+        is_absent = head["ResponseMetadata"]["HTTPStatusCode"] == 404
+        is_folder = _path(named).endswith("/") and head.get("ContentLength") == 0
+        if not (is_absent or is_folder):
+            writes.overreach()
+
+    def _note(self, operation: str, request: Any, answer: Any) -> Any:
+        if "CopySource" in request:
+            self._note_read(_source(request["CopySource"]))
+        if operation in _MAKING:
+            self._note_made(_path(request))
+        elif operation in _REMOVING:
+            for each in _changed_by(operation, request):
+                self._note_removed(_path(each))
+        elif operation == "GetObject":
+            metadata = {name.lower(): text for name, text in answer.get("Metadata", {}).items()}
+            self._note_read(_path(request), metadata.get(sources.IN_METADATA, ""))
+        return answer
+
+    def _note_made(self, path: str) -> None:
+        self._effects.note_objects(path not in self._effects.made)
+        self._effects.made.add(path)
+
+    def _note_removed(self, path: str) -> None:
+        """One that it made itself was only scratch."""
+        self._effects.note_objects(-(path in self._effects.made))
+        self._effects.made.discard(path)
+
+    def _note_read(self, path: str, signature: str = "") -> None:
+        if path not in self._effects.made and not sources.objects.get(path):
+            sources.objects[path] = signature
+
+    def _watch_arrow(self, module: Any) -> None:
+        def watch(kind: type, name: str, roles: dict[str, tuple[Use, ...]]) -> None:
+            """`roles` has the names of its first arguments, which are paths."""
+            method = getattr(kind, name)
+
+            @wraps(method)
+            def check_and_call(system: Any, *args: Any, **kwargs: Any) -> Any:
+                if name in _LEFT_OUT_OF_ARROW and self._skips(system):
+                    return _LEFT_OUT_OF_ARROW[name]()
+                paths = kwargs | dict(zip(roles, args, strict=False))
+                for each in filter(paths.__contains__, roles):
+                    _use(system, paths[each], *roles[each])
+                return method(system, *args, **kwargs)
+
+            claims.set_method(kind, name, check_and_call)
+
+        def watch_reading(kind: type, name: str) -> None:
+            method = getattr(kind, name)
+
+            @wraps(method)
+            def call_and_note(system: Any, path: Any, *args: Any, **kwargs: Any) -> Any:
+                file = method(system, path, *args, **kwargs)  # an absent object is no source
+                _use(system, path, self._arrow_reads)
+                return file
+
+            claims.set_method(kind, name, call_and_note)
+
+        reads, removes, makes = self._arrow_reads, self._arrow_removes, self._arrow_writes
+        for kind in (module.S3FileSystem, sys.modules["pyarrow._fs"].SubTreeFileSystem):
+            for name in ("open_input_file", "open_input_stream"):
+                watch_reading(kind, name)
+            for name in ("delete_file", "delete_dir", "delete_dir_contents"):
+                watch(kind, name, {"path": (removes,)})
+            watch(kind, "open_output_stream", {"path": (makes,)})
+            watch(kind, "copy_file", {"src": (reads,), "dest": (makes,)})
+            watch(kind, "move", {"src": (reads, removes), "dest": (makes,)})
+
+    def _watch_copies(self, module: Any) -> None:
+        copy_file, copy_folder = module._copy_files, module._copy_files_selector
+
+        def check_file(source: Any, path: str, target: Any, to: str, *rest: Any) -> None:
+            if not self._skips(target):
+                _use(source, path, self._arrow_reads)
+                _use(target, to, self._arrow_writes)
+                copy_file(source, path, target, to, *rest)
+
+        def check_folder(source: Any, selector: Any, target: Any, to: str, *rest: Any) -> None:
+            if not self._skips(target):
+                _use(target, to, self._arrow_writes)  # as for a dataset
+                copy_folder(source, selector, target, to, *rest)
+
+        module._copy_files, module._copy_files_selector = check_file, check_folder
+
+    def _watch_datasets(self, module: Any) -> None:
+        """Which objects such a write replaces is decided in C++, so all in its folder count."""
+        write = module._filesystemdataset_write
+
+        @wraps(write)
+        def check_and_write(data: Any, folder: Any, names: Any, system: Any, *rest: Any) -> None:
+            if not self._skips(system):
+                _use(system, folder, self._arrow_writes)
+                write(data, folder, names, system, *rest)
+
+        def note_scan(source: Any) -> None:
+            if isinstance(source, module.UnionDataset):
+                for child in source.children:
+                    note_scan(child)
+            # Its own `filesystem` crashes if it has none, and `get_fragments` refuses a filter.
+            is_dataset = isinstance(source, module.FileSystemDataset)
+            for each in source._get_fragments(None) if is_dataset else [source]:
+                if not isinstance(each, module.FileFragment) or not _on_s3(each.filesystem):
+                    break  # a local path may not be UTF-8, which `path` demands
+                _use(each.filesystem, each.path, self._arrow_reads)
+
+        def watched(begin: Callable[..., Any], at: int) -> Callable[..., Any]:
+            @wraps(begin)
+            def note_and_begin(*args: Any, **kwargs: Any) -> Any:
+                note_scan(args[at] if args[at:] else kwargs.get("dataset", kwargs.get("fragment")))
+                return begin(*args, **kwargs)
+
+            return note_and_begin
+
+        module._filesystemdataset_write = check_and_write
+        for name in ("from_dataset", "from_fragment"):
+            begin = watched(getattr(module.Scanner, name), 0)
+            claims.set_method(module.Scanner, name, staticmethod(begin))
+        claims.set_method(module.FileFragment, "open", watched(module.FileFragment.open, 0))
+        scan = sys.modules["pyarrow._dataset"].ScanNodeOptions  # for sorts and joins
+        scan.__init__ = watched(scan.__init__, 1)
+
+    def _arrow_reads(self, _: Any, path: str) -> None:
+        self._note_read(path)
+
+    def _skips(self, system: Any) -> bool:
+        return self._effects.replays and _on_s3(system)
+
+    def _arrow_removes(self, system: Any, path: str) -> None:
+        self._check_with_arrow(system, path)
+        self._note_removed(path)
+
+    def _arrow_writes(self, system: Any, path: str) -> None:
+        self._check_with_arrow(system, path)
+        self._note_made(path)
+
+    def _check_with_arrow(self, system: Any, path: str) -> None:
+        if not self._effects.is_fenced:
+            return
+        from pyarrow.fs import FileSelector
+
+        found = [system.get_file_info(path)]
+        if not found[0].is_file:
+            found = system.get_file_info(FileSelector(path, allow_not_found=True, recursive=True))
+        for each in found:
+            if each.is_file and each.path not in self._effects.made:
+                writes.overreach()
+
+
+def _as_if_uploaded() -> dict[str, Any]:
+    tag = {"ETag": '""'}
+    copies = {"CopyObjectResult": tag, "CopyPartResult": tag}
+    return {**tag, **copies, "UploadId": "replay", "ResponseMetadata": {"HTTPStatusCode": 200}}
+
+
+def _on_s3(system: Any) -> bool:
+    while system is not None and system.type_name == "subtree":
+        system = system.base_fs
+    return system is not None and system.type_name == "s3"
+
+
+def _use(system: Any, path: Any, *uses: Use) -> None:
+    """Does nothing unless this file system of Arrow's leads to S3."""
+    if _on_s3(system):
+        while system.type_name == "subtree":
+            system, path = system.base_fs, f"{system.base_path}{path}"
+        for use in uses:
+            use(system, str(path))
+
+
+def _source(copied: Any) -> str:
+    """botocore takes a copy's source as a path, or in parts."""
+    return copied.lstrip("/") if isinstance(copied, str) else _path(copied)
+
+
+def _changed_by(operation: str, request: Any) -> list[dict[str, Any]]:
+    objects = [request] if operation in (*_MAKING, "DeleteObject") else []
+    if operation == "DeleteObjects":
+        objects = request["Delete"]["Objects"]
+    return [{"Bucket": request.get("Bucket"), "Key": each.get("Key")} for each in objects]
+
+
+def _signed(operation: str, request: Any) -> Any:
+    if sources.is_signing and operation in ("PutObject", "CreateMultipartUpload"):
+        return request | {
+            "Metadata": {**request.get("Metadata", {}), sources.IN_METADATA: str(sources.key)}
+        }
+    return dict(request)  # botocore quotes a copy's source in place
+
+
+def _path(request: Any) -> str:
+    return f"{request.get('Bucket')}/{request.get('Key')}"

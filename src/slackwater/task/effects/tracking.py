@@ -1,0 +1,209 @@
+"""Tells whether a run had an effect outside its process, and keeps a second run from having one.
+
+The gate sees files and programs, and `buckets`, `databases` and two HTTP libraries show the rest.
+Some effects go unseen, so the mark may only add caution.
+
+A second run may change only what it has made itself, and is killed before anything else. It may
+add to the end of a file, since its first run was seen to add nothing.
+
+If its first run left files or objects it is a *replay*, whose writes are left out: see the gate's
+replay.c. If it only added to a file that stays open, only appends are. What a replay keeps open or
+in a buffer would swallow a later task's rows, or repeat its own. So a process that has run one
+stays fenced, runs only replays, and ends without tidying up.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import ctypes
+import os
+import shutil
+from collections.abc import Iterator
+from contextvars import ContextVar
+from functools import partial, wraps
+from pathlib import Path
+from typing import Any
+
+from slackwater.protocol.base import REPLAYS, Fence
+from slackwater.protocol.slots import stand_ins_of
+from slackwater.system import listings, writes
+from slackwater.system.gate_page import GATE_VARIABLE
+from slackwater.system.imports import after_import
+from slackwater.task import worker
+from slackwater.task.effects import log_files
+from slackwater.task.effects.buckets import Buckets
+from slackwater.task.effects.databases import Databases
+from slackwater.task.plugins import claims, servers
+from slackwater.task.process import descriptors
+from slackwater.task.process.allowance import Allowance
+
+_gate = ctypes.PyDLL(None)
+_SENDERS = {  # the first argument of each is the request's method
+    "http.client": ("HTTPConnection", "putrequest"),  # under urllib, requests and boto3
+    "aiohttp.client": ("ClientSession", "_request"),  # under s3fs and gcsfs
+}
+_CHANGING = ("PUT", "POST", "PATCH", "DELETE")
+
+# Parts of paths. A line break stands for a path's start or end. None of these marks a task.
+_FREE = (  # nobody's output, so a second run may do as it likes
+    *("\n/proc/", "\n/sys/", "/__pycache__/"),
+    *("\n/dev/shm/sem.", "\n/dev/shm/psm_", "/pymp-", "/joblib_memmapping_folder_"),
+    *(".lock\n", ".lck\n", "-lock\n", "/lock\n", "/lock.mdb\n", "-shm\n"),
+)
+_DRAFTS = "/.slackwater-"  # of Dask's writers. Those of a finished one are other jobs' by now
+_CACHES = ("\n/dev/", "\n{home}/")  # it may write over these, but not remove them
+_LOGS = ("-wal", ".wal", "-shm", "-journal")  # what SQLite and DuckDB add to a database's name
+
+_is_guarded = ContextVar("is_guarded", default=False)
+
+
+class Effects:
+    def __init__(self, allowance: Allowance, scratch: str) -> None:
+        """Files whose paths begin with `scratch` are the worker's own."""
+        self._allowance = allowance
+        self._free = f"\n{os.path.realpath(scratch)}", *_FREE
+        home = os.path.realpath(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"))
+        self._caches = _listed(*(each.format(home=home) for each in _CACHES))
+        self._preload = os.fsencode(f"LD_PRELOAD={os.environ['LD_PRELOAD'].split(' ')[0]}")
+        self.made = set[object]()  # the run's own objects and tables
+        self.after_fork()
+        Buckets(self)
+        self._databases = Databases(self)
+        listings.install()
+        log_files.install()
+        servers.install()
+        after_import(name := "fsspec.implementations.cache_metadata", self._watch_indexes, name)
+        for module, names in _SENDERS.items():
+            after_import(module, partial(self._watch, *names), needed_by=module)
+
+    def after_fork(self) -> None:
+        """A fork has a page of its own."""
+        page = writes.page = self._allowance.page
+        _fill(page.free_paths, _listed(*self._free, _DRAFTS))
+        _fill(page.cache_paths, self._caches)
+        _fill(page.log_suffixes, _listed(*_LOGS))
+        page.preload = self._preload
+        page.address = os.fsencode(f"{GATE_VARIABLE}={os.environ[GATE_VARIABLE]}")
+
+    def begin_task(self, fence: Fence) -> None:
+        page = self._allowance.page
+        listings.outdate()
+        if fence or page.fence:
+            self._begin_second_run(fence)
+        if page.effects or page.has_appended:
+            page.effects = page.files_left = page.has_appended = page.has_sent = 0
+            ctypes.memset(page.made, 0, ctypes.sizeof(page.made))
+        self.made.clear()
+        self._databases.has_marked = writes.has_shared = False
+
+    def _begin_second_run(self, fence: Fence) -> None:
+        page = self._allowance.page
+        if self.has_replayed and fence not in REPLAYS:
+            raise AssertionError("a process that has run a replay was given another kind of task")
+        local = os.path.realpath(worker.folder.path)
+        page.scratch = os.fsencode(local)
+        page.stand_ins = os.fsencode(f"{os.path.dirname(local)}/{stand_ins_of(os.getpid())}")
+        page.fence, page.own_count = fence, 0
+        _gate.slackwater_guard_maps()
+        if self.has_replayed:
+            _fill(page.free_paths, _listed(*self._free))
+            for descriptor in descriptors.written():  # that set-up opened
+                _gate.slackwater_discard_writes(descriptor)
+
+    def end_task(self) -> bool:
+        """Whether it had any."""
+        page = self._allowance.page
+        if page.fence and not self.has_replayed:
+            _gate.slackwater_free_maps()
+            page.fence = Fence.NONE
+        return bool(page.effects) or writes.has_shared
+
+    def left_files(self, keeps_results: bool) -> bool:
+        """An open log does not count if the task could then not run again at all."""
+        page = self._allowance.page
+        return bool(page.files_left > 0 or (page.has_appended and not keeps_results))
+
+    def clear_stand_ins(self) -> bool:
+        """Deletes those that hide real files. False if others are left, so the process must go.
+
+        It may remember their names, as a library does that of its temporary folder.
+        """
+        page = self._allowance.page
+        if page.has_stand_ins:
+            folder = Path(os.fsdecode(page.stand_ins))
+            for note in folder.glob(".*"):
+                shutil.rmtree(own := folder / note.name.split(".", 2)[2], ignore_errors=True)
+                for each in own, note:
+                    with contextlib.suppress(OSError):
+                        each.unlink()
+            page.has_stand_ins = bool(os.listdir(folder))
+        return not page.has_stand_ins
+
+    @property
+    def is_fenced(self) -> bool:
+        return bool(self._allowance.page.fence)
+
+    @property
+    def has_replayed(self) -> bool:
+        return self._allowance.page.fence in REPLAYS
+
+    @property
+    def replays(self) -> bool:
+        return bool(self._allowance.page.fence == Fence.REPLAY)
+
+    def note_objects(self, count: int = 1) -> None:
+        """It has changed that many, or taken back as many of its own if that is negative."""
+        page = self._allowance.page
+        page.effects += 1
+        page.files_left += count
+
+    def note_send(self) -> None:
+        page = self._allowance.page
+        page.effects += 1
+        page.has_sent |= not _is_guarded.get()
+
+    @contextlib.contextmanager
+    def guarding(self, is_guarded: bool = True) -> Iterator[None]:
+        """For requests that a second run would not repeat."""
+        former = _is_guarded.set(is_guarded)
+        try:
+            yield
+        finally:
+            _is_guarded.reset(former)
+
+    def _watch_indexes(self, module: Any) -> None:
+        """The indexes of fsspec's latest caches count as caches, wherever they are."""
+        locations, latest = module.CacheMetadata._scan_locations, dict[bytes, None]()
+
+        @wraps(locations)
+        def note_and_list(*args: Any, **kwargs: Any) -> Any:
+            room = len(field := self._allowance.page.cache_paths)
+            found = list(locations(*args, **kwargs))
+            for path, *_ in () if self.replays else found:  # whose copies are stand-ins
+                latest[os.fsencode(f"\n{os.path.realpath(path)}\n\0")] = None
+            while len(listed := self._caches[:-1] + b"".join([*latest, b"\0"])) > room:
+                latest.pop(next(iter(latest)), None)
+            _fill(field, listed)
+            return iter(found)
+
+        module.CacheMetadata._scan_locations = note_and_list
+
+    def _watch(self, kind: str, name: str, module: Any) -> None:
+        send = getattr(getattr(module, kind), name)
+
+        @wraps(send)
+        def note_and_send(sender: Any, method: Any, *args: Any, **kwargs: Any) -> Any:
+            if str(method).upper() in _CHANGING:
+                self.note_send()
+                claims.note_request(sender, str(method).upper(), args[0] if args else "?")
+            return send(sender, method, *args, **kwargs)
+
+        setattr(getattr(module, kind), name, note_and_send)
+
+
+def _listed(*texts: str) -> bytes:
+    return b"".join(os.fsencode(each) + b"\0" for each in (*texts, ""))
+
+
+def _fill(field: Any, listed: bytes) -> None:
+    field[: len(listed)] = listed

@@ -1,0 +1,1 @@
+"""Sets plugins up and tears them down, in each of a worker's processes."""

@@ -1,0 +1,1 @@
+"""Gives a task its own versions of uploaded files."""
