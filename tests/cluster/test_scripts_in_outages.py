@@ -1,5 +1,9 @@
 """Scripts, and clients in tasks, while the scheduler is away or a spill disk refuses writes."""
 
+import os
+
+import pytest
+
 from slackwater import Client, get_client
 from slackwater.config.settings import SchedulerSettings
 from tests.deploy.processes import eventually, free_port
@@ -55,3 +59,32 @@ def test_a_tasks_client_follows_the_scheduler_file(fleet):
         fleet.scheduler(file)
         client.submit(abs, -1).result(120)
         assert not client.submit(ask, pure=False).result(120)
+
+
+LOST_ONCE = """
+import os, signal, sys, dask, slackwater
+
+def step(number, pipe):
+    os.write(os.open(pipe, os.O_WRONLY), b".")
+    return bytes(100_000)
+
+with slackwater.Client():
+    parts = dask.persist(*(dask.delayed(step, pure=True)(n, sys.argv[1]) for n in range(10)))
+    slackwater.wait(parts)
+    if os.environ["SLACKWATER_JOB_RUN"] == "1":
+        os.kill(os.getppid(), signal.SIGKILL)  # its driver
+        signal.pause()
+"""
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/lost-script-repeats-the-night.md"
+)
+def test_a_restarted_script_finds_what_its_first_run_had_computed(fleet):
+    fleet.start(1, cap="512MiB")
+    os.mkfifo(pipe := fleet.folder / "runs")
+    (script := fleet.folder / "night.py").write_text(LOST_ONCE)
+    with open(os.open(pipe, os.O_RDWR), "rb", buffering=0) as runs:
+        words = f"--address={fleet.address}", "--restarts=1", "--follow", str(script), str(pipe)
+        fleet.command("submit", *words).check_returncode()
+        assert len(runs.read(100)) == 10
