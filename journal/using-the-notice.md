@@ -40,7 +40,12 @@ successor's note does not bring that limit, or a prompt restart would kill the s
 The first version hung in the simulator. A script waited for a GPU that only its own stopping worker
 had, and the replacement waited for that worker to go. The old limit had hidden this. So a stopping
 worker now runs whatever its script submits that no staying worker could, and not only when it is the
-last. A gang that needs it, or two stopping workers that need each other, still wait for the next signal.
+last. Real clusters then showed two more waits with no end. Two stopping workers each had a script that
+needed the other's resource, so one now also runs what another stopping worker's script can't run at home.
+And `scatter` and `replicate` waited for a staying worker, so in such a script they return at once if
+there is none, and the copies follow. A gang that needs a stopping worker fails after 60 s. A script that
+waits for an outside client's task, with no staying worker, still waits for the next signal: running
+that too would keep the worker for as long as anyone submits.
 
 The cost: on a spot machine, a task that can't finish starts again when the machine goes, which may
 be a minute later than before. A task that hangs keeps its worker until the next signal.

@@ -6,8 +6,8 @@ from core.desk import Desk
 from slackwater.core.replicas.tuning import ORDER_SECONDS
 from slackwater.core.scheduler.base.events import Closed, DiskState, Tick, WorkerSpoke
 from slackwater.protocol import workers
-from slackwater.protocol.base import basis_of
-from slackwater.protocol.clients import Options
+from slackwater.protocol.base import TASK_TICKET, basis_of
+from slackwater.protocol.clients import Options, Want
 
 
 def test_a_restarted_scheduler_tells_a_drained_worker_from_a_lost_one():
@@ -192,3 +192,42 @@ def test_its_next_child_is_sent_without_waiting_for_a_tick():
     desk, parent = _stopped_with_a_waiting_parent()
     child = desk.client(2).submit(options=Options(depth=1, parent=parent))
     assert desk.heard("a", workers.Run)[-1].key == child
+
+
+@pytest.mark.parametrize("tie", ["resources", "workers"])
+def test_stopping_workers_run_the_children_that_need_each_other(tie):
+    desk, parents = Desk(), {}
+    for number, name in enumerate("ab"):
+        desk.worker(name, process=number, resources={name: 1})
+        parents[name] = desk.client(1 + number).submit(options=Options(workers=[name]))
+        desk.handle(
+            WorkerSpoke(name, [workers.Seceded(parents[name]), workers.Health(draining=True)])
+        )
+    for number, (name, other) in enumerate(["ab", "ba"]):
+        needs = {"resources": {other: 1}} if tie == "resources" else {"workers": [other]}
+        child = desk.client(3 + number).submit(options=Options(parent=parents[name], **needs))
+        desk.wait(1)
+        assert desk.heard(other, workers.Run)[-1].key == child
+
+
+def test_a_task_on_the_last_worker_to_be_stopped_can_scatter():
+    desk, parent = _stopped_with_a_waiting_parent()
+    inside, outside = desk.client(2, ticket=TASK_TICKET + 1), desk.client(3)
+    inside.submit(options=Options(depth=1, parent=parent))
+    waiting = outside.pose("replicate", keys=[outside.literal()], n=2)
+    assert not inside.ask("replicate", keys=[inside.literal()], n=2).error
+    assert outside.answer(waiting) is None
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/last-worker-waits-for-anothers-task.md",
+)
+def test_the_last_worker_to_be_stopped_runs_anothers_task_that_its_own_waits_for():
+    desk, parent = _stopped_with_a_waiting_parent()
+    inside = desk.client(2, ticket=TASK_TICKET + 1)
+    inside.submit(options=Options(depth=1, parent=parent))
+    inside.change(Want, [published := desk.client(3).submit()])
+    desk.wait(1)
+    assert published in [each.key for each in desk.heard("a", workers.Run)]

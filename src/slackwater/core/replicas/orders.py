@@ -101,6 +101,8 @@ class _Targets:
 class Orders:
     """Every order ends: with its answer, or with OrderFailed once it has stopped progressing."""
 
+    is_awaited: Callable[[Session], bool]  # see LastWork
+
     def __init__(
         self,
         cluster: Cluster,
@@ -171,7 +173,7 @@ class Orders:
             if most > counts.get(by.number, counts[0]):
                 record(result, Fact.GUEST_COPIES, by.number << COUNTER_BITS | most)
         with self._arbiter.gathering(results):
-            yield from self._gather(results, asked, names)
+            yield from self._gather(results, asked, names, by)
         self._short.update((each.key, each) for each in results)  # for workers that join later
         return None
 
@@ -225,13 +227,17 @@ class Orders:
             yield
         return None
 
-    def _gather(self, left: list[Result], asked: int, names: list[str] | None) -> Iterator[None]:
+    def _gather(
+        self, left: list[Result], asked: int, names: list[str] | None, by: Session | None
+    ) -> Iterator[None]:
         cluster, members = self._cluster, self._membership
         deadline, began = members.listening + ORDER_SECONDS, cluster.now
         while left:
             pool = cluster.find_workers(names) if names else list(cluster.workers.values())
             too_large = self._check_fit(left[:ORDERED_AT_ONCE], pool, names)
             pool = [worker for worker in pool if not worker.retiring]
+            if not pool and by and self.is_awaited(by):
+                return  # a replacement may start only once the asker has ended
             wanted, targets = min(asked, len(pool)), _Targets(pool, cluster.now)
             # A literal is safe in the state folder, so its copies can follow when workers resume.
             able = sum(worker.open for worker in pool)

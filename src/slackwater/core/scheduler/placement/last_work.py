@@ -9,13 +9,14 @@ from slackwater.core.scheduler.placement.constraints import candidates, eligible
 from slackwater.core.scheduler.placement.filling import Assignment
 from slackwater.core.scheduler.placement.pools import Placements
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Task, Worker
+from slackwater.core.state.records import Session, Task, Worker
 
 TASKS_A_SLOT = 4
 
 
 def _is_finishing(worker: Worker) -> bool:
-    return bool(worker.health.draining and worker.has_tasks) and not worker.health.paused
+    health = worker.health
+    return bool(worker.alive and health.draining and worker.has_tasks) and not health.paused
 
 
 class LastWork:
@@ -25,28 +26,46 @@ class LastWork:
         self._cluster = cluster
         self._placement = placement
         self.script_clients: Callable[[int], Iterable[int]] = lambda _: ()  # by its driver's key
+        self._hosts: dict[int, list[Worker]] = {}  # by session: those that wait for its work
 
     def assignments(self) -> list[Assignment]:
+        finishing = filter(_is_finishing, self._cluster.retiring)
+        clients = {each: own for each in finishing if (own := self._clients_in(each))}
+        self._hosts = {}
+        for host, sessions in clients.items():
+            for session in sessions:
+                self._hosts.setdefault(session, []).append(host)
         found: list[Assignment] = []
-        for worker in filter(_is_finishing, self._cluster.retiring):
-            placement, sessions = self._placement[worker.environment], self._clients_in(worker)
-            while sessions and len(worker.assigned) < TASKS_A_SLOT * worker.slots:
-                own = (each for each in placement.heads() if each.group.session.number in sessions)
-                able = (each for each in own if self._falls_to(each, worker))
-                if (task := next(able, None)) is None:
-                    break
-                placement.adopt(task, worker)
-                found.append((task, worker, False))
+        for placement in dict.fromkeys(self._placement[each.environment] for each in clients):
+            while match := self._match(placement.heads()):
+                placement.adopt(*match)
+                found.append((*match, False))
         return found
 
     def takes(self, task: Task, worker: Worker) -> bool:
         """For one that reserves, and so is not in `Placements`."""
-        is_own = _is_finishing(worker) and task.group.session.number in self._clients_in(worker)
-        return is_own and self._falls_to(task, worker)
+        return worker in self._takers(task) and self._is_stranded(task)
 
-    def _falls_to(self, task: Task, worker: Worker) -> bool:
-        able = candidates(self._cluster, task)
-        return eligible(self._cluster, task, worker) and all(each.retiring for each in able)
+    def is_awaited(self, session: Session) -> bool:
+        """Whether it is the client of a task or script that a stopping worker waits for."""
+        return any(map(_is_finishing, self._hosts.get(session.number, ())))
+
+    def _match(self, tasks: list[Task]) -> tuple[Task, Worker] | None:
+        for task in tasks:
+            free = (w for w in self._takers(task) if len(w.assigned) < TASKS_A_SLOT * w.slots)
+            if (worker := next(free, None)) and self._is_stranded(task):
+                return task, worker
+        return None
+
+    def _takers(self, task: Task) -> Iterable[Worker]:
+        """Those that wait for it. If they can't run it, other stopping workers, which may be
+        waiting for them in turn."""
+        cluster, hosts = self._cluster, self._hosts.get(task.group.session.number, ())
+        able = [each for each in hosts if eligible(cluster, task, each)]
+        return filter(_is_finishing, candidates(cluster, task) if hosts and not able else able)
+
+    def _is_stranded(self, task: Task) -> bool:
+        return all(each.retiring for each in candidates(self._cluster, task))
 
     def _clients_in(self, worker: Worker) -> set[int]:
         sessions = set[int]()
