@@ -65,8 +65,9 @@ def _graph(original: Any, top: Any) -> Any:
     from slackwater.dask_compat.exchanges.files import Files
     from slackwater.dask_compat.exchanges.indexes import with_unused_index
     from slackwater.dask_compat.exchanges.merges import Merges
+    from slackwater.dask_compat.lookups.planning import expressions
 
-    exprs = list(top.walk())
+    exprs = expressions(top)
     shuffles = {expr._name: expr for expr in exprs if type(expr).__name__ in _SHUFFLES}
     # Another graph may be merged with this one, so what has other contents needs other keys.
     bare = with_unused_index(
