@@ -1,0 +1,421 @@
+"""Writes random programs of dataframes over files."""
+
+import contextlib
+
+import pandas as pd
+
+from tests.random_programs.inputs import FAMILIES
+
+KEY_FAMILIES = ["number"] * 8 + ["text"] * 6 + ["id"] * 2 + ["time", "zoned", "flag"]
+KEY_FAMILIES += ["date", "delta", "decimal", "bytes", "measure"]
+MOST_ROWS = {"small": 50_000, "wide": 200_000, "large": 6_000_000}
+
+
+def write(w):
+    if w.chance(0.2):
+        w.add("dask.config.set({'dataframe.convert-string': False})")
+    program = _Program(w)
+    for _ in range(w.randint(1, 3 if w.size == "large" else 6)):
+        program.step()
+    for _ in range(w.randint(2, 3)):
+        program.answer()
+
+
+class _Program:
+    def __init__(self, w):
+        self.w, self.is_large = w, w.size == "large"
+        self.families = {
+            name: w.choice(KEY_FAMILIES[: -5 * self.is_large or None]) for name in "kj"
+        }
+        self.kinds = {name: self.kind_of(family) for name, family in self.families.items()}
+        self.keys = w.one(50, 20_000, 400_000) if self.is_large else w.one(3, 12, 60, 400, 5000)
+        self.frames, self.tables = [], []
+        while not self.frames:
+            self.frames += filter(None, [self.source(is_table=False)])
+
+    # Inputs
+
+    def kind_of(self, family):
+        kinds = list(FAMILIES[family])
+        return kinds[0] if self.w.chance(0.3) else self.w.choice(kinds)
+
+    def columns(self, is_table):
+        w, columns = self.w, {}
+        for name, family in self.families.items():
+            kind = self.kinds[name] if w.chance(0.75) else self.kind_of(family)
+            if w.chance(0.08):
+                kind = [kind, kind, self.kind_of(family)]
+            spreads = ["unique"] * 3 + ["sorted"] * 2 if is_table else ["even", "skewed", "runs"]
+            spread = w.choice([*spreads, "even", "sorted"]) if name == "k" else "even"
+            columns[name] = kind, spread, self.keys if name == "k" else 3, w.one(0, 0, 0.01, 0.2)
+        columns["v" if is_table and w.chance(0.7) else "x"] = "real", "even", 10**6, w.one(0, 0.1)
+        for name in w.some("abcde", 4):
+            rare = ["zoned", "flag"] if self.is_large else FAMILIES  # objects are slow
+            family = w.choice([*rare, "number", "number", "text", "text", "measure"])
+            missing = w.one(0, 0, 0.02, 0.3, 1 if w.chance(0.2) else 0)
+            columns[name] = self.kind_of(family), "even", w.one(4, 100, 10**4), missing
+        if not is_table:
+            columns["t"] = w.one("us", "int", "Oslo"), "sorted", 0, 0
+        return dict(w.sample(list(columns.items()), len(columns)))
+
+    def rows(self, is_table):
+        w = self.w
+        if is_table:
+            count = w.one(1, 1, 1, 2, 3)
+            total = max(1, int(self.keys * w.one(0.1, 0.7, 1, 1, 2)))
+            return [0 if w.chance(0.04) else -(-total // count) for _ in range(count)]
+        count, most = w.randint(1, 7), w.one(3, 30, 300, 3000)
+        if w.size == "wide":
+            count, most = w.one(33, 40, 70, 130), w.one(3, 30, 200)
+        if self.is_large:
+            count, most = w.one((1, 2_500_000), (2, 1_500_000), (6, 300_000), (12, 100_000))
+        return [0 if w.chance(0.08) else w.randint(most // 3, most) for _ in range(count)]
+
+    def source(self, is_table):
+        w, columns, rows = self.w, self.columns(is_table), self.rows(is_table)
+        form = w.one(
+            *["parquet"] * 6, "csv", "pandas", "pandas", *["csv", "json"] * (not self.is_large)
+        )
+        if form == "pandas" and (is_table or not self.is_large):
+            text = f"table({w.getrandbits(16)}, {sum(rows)}, {columns})"
+            text += w.one("", "", ".set_index('k')", ".iloc[::-1]", ".iloc[::2]")
+            if not is_table or w.chance(0.5):
+                text = f"dd.from_pandas({text}, {len(rows)}{w.options(sort=[False])})"
+            return self.keep(text)
+        folder = w.name("t")
+        name, options, read = (self.text if form in ("csv", "json") else self.parquet)(
+            form, columns
+        )
+        given = f"{name!r}, {w.getrandbits(16)}, {rows}, {columns}{options}"
+        if not w.add(f"write_table(IN + '/{folder}', SO, {given})"):
+            return None
+        return self.keep(read.replace("PATH", f"IN + '/{folder}'"))
+
+    def parquet(self, _, columns):
+        w = self.w
+        name = w.one(*["p{at}.parquet"] * 4, "h={third}/p{at}.parquet", "é {at}+%41&.parquet")
+        name = "g=a%20{third}/h={at}/p.parquet" if w.chance(0.05) else name
+        options = w.options(
+            0.3,
+            row_group_size=[30_000, 200_000] if self.is_large else [7, 100, 1000],
+            compression=["none", "zstd", "gzip", "lz4"],
+            is_bare=[True],
+        ) + w.options(
+            0.12,
+            index=["k", "t" if "t" in columns else "k", ["k", "j"]],
+            use_dictionary=[False],
+            write_statistics=[False],
+            write_page_index=[True],
+            data_page_version=["2.0"],
+            data_page_size=[500],
+        )
+        wanted = list(dict.fromkeys([*w.some(columns, 6), "k"]))
+        numbers = [name for name, (kind, *_) in columns.items() if kind in list(FAMILIES["number"])]
+        tests = [(name, w.one(">", "<=", "!=", "=="), w.one(0, 2, 30)) for name in numbers]
+        tests += [(name, w.one("in", "not in"), [1, 2, 5]) for name in numbers]
+        tests += [("h", "!=", 1)] * 3 * ("h=" in name)
+        filters = [w.some(tests, 2), [[each] for each in w.some(tests, 2)]] if tests else [None]
+        texts = [name for name, (kind, *_) in columns.items() if kind in list(FAMILIES["text"])]
+        read = w.options(0.2, filters=filters, columns=[wanted], calculate_divisions=[True])
+        read += w.options(
+            0.1,
+            dtype_backend=["pyarrow", "numpy_nullable"],
+            split_row_groups=[True, 2, False, "adaptive"],
+            index=[False, "k"],
+            categories=[texts[:1]],
+            aggregate_files=[True],
+            blocksize=["8MiB" if self.is_large else 2000],
+            filesystem=["fsspec" if w.place.storage else "arrow"],
+        )
+        path = "PATH + '/*.parquet'" if "/" not in name and w.chance(0.2) else "PATH"
+        return name, options, f"dd.read_parquet({path}, storage_options=SO{read})"
+
+    def text(self, form, columns):
+        w, is_packed = self.w, self.w.chance(0.3)
+        name = "p{at}." + form + ".gz" * is_packed
+        options = ", compression='gzip'" * is_packed
+        sizes = (
+            [None]
+            if is_packed
+            else [None, "16MB" if self.is_large else w.one(4000, 60_000), "default"]
+        )
+        if form == "json":
+            size = w.choice(sizes[:2])
+            return (
+                name,
+                options,
+                f"dd.read_json(PATH + '/*', blocksize={size!r}, storage_options=SO)",
+            )
+        times = [*FAMILIES["time"], *FAMILIES["zoned"]]
+        texts = [name for name, (kind, *_) in columns.items() if kind in list(FAMILIES["text"])]
+        read = w.options(
+            0.25,
+            assume_missing=[True],
+            dtype=[dict.fromkeys(texts, each) for each in ("category", "string", "object")],
+            parse_dates=[[name for name, (kind, *_) in columns.items() if kind in times]],
+        ) + w.options(
+            0.1,
+            usecols=[list(dict.fromkeys([*w.some(columns, 6), "k"]))],
+            include_path_column=[True],
+            dtype_backend=["pyarrow", "numpy_nullable"],
+            keep_default_na=[False],
+            engine=["pyarrow", "python"][: 2 - self.is_large],
+            low_memory=[False],
+        )
+        size = w.choice(sizes)
+        return (
+            name,
+            options,
+            f"dd.read_csv(PATH + '/*', blocksize={size!r}, storage_options=SO{read})",
+        )
+
+    def keep(self, text):
+        most = MOST_ROWS[self.w.size]
+        check = f"assert {{0}}.ndim == 2 and len(dask.compute({{0}})[0]) <= {most}"
+        most = 200 if self.w.size == "wide" else 24
+        return self.w.bind("f", text, f"assert getattr({{0}}, 'npartitions', 1) <= {most}; {check}")
+
+    def lookup(self):
+        """A small table's name."""
+        w = self.w
+        if self.tables and w.chance(0.4):
+            return w.choice(self.tables)
+        name = None
+        while not name:
+            name = self.source(is_table=True)
+        if not isinstance(w.names[name], pd.DataFrame) and w.chance(0.4):
+            step = w.one(self.filtered, self.persisted, self.persisted, self.totals, self.indexed)
+            name = self.attempt(step, name) or name
+        self.tables.append(name)
+        return name
+
+    # Steps. Each gives the text of a new frame.
+
+    def of(self, frame, kinds=None):
+        """A column's name, of one of NumPy's kinds."""
+        types = self.w.names[frame].dtypes.items()
+        return self.w.choice([name for name, each in types if not kinds or each.kind in kinds])
+
+    def key(self, frame):
+        columns = self.w.names[frame].columns
+        return "k" if "k" in columns and self.w.chance(0.7) else self.of(frame)
+
+    def attempt(self, step, frame):
+        with contextlib.suppress(IndexError):  # it has no such column
+            return self.keep(step(frame))
+
+    def step(self):
+        w = self.w
+        steps = [self.merged] * 7 + [self.looked_up] * 3 + [self.filtered, self.assigned] * 2
+        steps += [self.persisted, self.totals, self.indexed, self.moved, self.mapped, self.other]
+        for _ in range(3):
+            frame = self.frames[-1] if w.chance(0.85) else w.choice(self.frames)
+            if name := self.attempt(w.choice(steps), frame):
+                self.frames.append(name)
+                return
+
+    def merged(self, frame):
+        w = self.w
+        other = self.lookup() if w.chance(0.8) else w.choice(self.frames)
+        if w.chance(0.1) and not self.is_large:
+            other = self.source(is_table=False) or other
+        how = w.one("inner", "inner", "left", "left", "left", "right", "outer", "leftsemi")
+        sides = [frame, other] if w.chance(0.8) else [other, frame]
+        on = w.one(*[["k"]] * 5, ["k", "j"], ["j", "k"])
+        indexed = [w.names[each].index.name == "k" for each in sides]
+        if any(indexed) and w.chance(0.8):
+            if indexed[1] and how != "leftsemi" and w.chance(0.3):
+                on = "" if indexed[0] else "on='k', "
+                return f"dd.DataFrame.join({', '.join(sides)}, {on}how={how!r}, rsuffix='_r')"
+            pairs = zip(("left", "right"), indexed, strict=True)
+            keys = ", ".join(f"{s}_index=True" if flag else f"{s}_on='k'" for s, flag in pairs)
+        elif w.chance(0.2):
+            sides[1] += ".rename(columns={'k': 'id'})"
+            keys = f"left_on={on}, right_on={['id' if each == 'k' else each for each in on]}"
+        else:
+            keys = f"on={on[0] if len(on) == 1 and w.chance(0.7) else on!r}"
+        if self.pairs(frame, other) > MOST_ROWS[w.size]:
+            raise IndexError
+        suffixes = [("", "_r"), ("_l", None), ("_a", "_b")]
+        options = w.options(0.3, suffixes=suffixes, broadcast=[True, False])
+        options += w.options(0.08, indicator=[True, "side"], npartitions=[1, 3, 9])
+        return f"dd.merge({', '.join(sides)}, how={how!r}, {keys}{options})"
+
+    def pairs(self, *frames):
+        """A bound on a merge's rows, so that one machine can hold them."""
+        counts = []
+        for name in frames:
+            frame = self.w.names[name]
+            frame = frame if isinstance(frame, pd.DataFrame) else frame.compute()
+            if "k" not in [*frame.columns, *frame.index.names]:
+                raise IndexError
+            keys = frame["k"] if "k" in frame else frame.index.get_level_values("k").to_series()
+            counts.append(keys.value_counts(dropna=False).to_numpy(float))
+        return (counts[0][: len(counts[1])] * counts[1][: len(counts[0])]).sum()
+
+    def looked_up(self, frame):
+        w, other = self.w, self.lookup()
+        whole = other if isinstance(w.names[other], pd.DataFrame) else f"{other}.compute()"
+        is_indexed = w.names[other].index.name == "k"
+        keys = f"{whole}.index" if is_indexed else f"{whole}.k"
+        keys += w.one("", ".unique()", ".tolist()", ".to_numpy()", ".values")
+        keys = w.one(keys, keys, f"set({keys})")
+        column = self.of(other)
+        rows = whole if is_indexed else f"{whole}.drop_duplicates('k').set_index('k')"
+        lazy = other if is_indexed else f"{other}.set_index('k')"
+        series = f"{w.one(rows, rows, lazy)}[{column!r}]"
+        mapping = w.one(series, series, f"{rows}[{column!r}].to_dict()")
+        action = w.options(0.15, na_action=["ignore"])
+        return w.one(
+            f"{frame}[{w.one('', '~')}{frame}.k.isin({keys})]",
+            f"{frame}.assign(known={frame}.k.isin({keys}))",
+            f"{frame}.assign(found={frame}.k.map({mapping}{action}))",
+            f"{frame}.assign(found={frame}.k.map({mapping}, meta=('k', {series}.dtype){action}))",
+        )
+
+    def filtered(self, frame):
+        w = self.w
+        column = f"{frame}[{self.of(frame, 'iuf')!r}]"
+        test = w.one(f"{column} > {w.one(0, 2, 10**19)}", f"{column} % 3 != 1", f"{column} != 5")
+        test = w.one(test, test, f"{frame}[{self.of(frame)!r}].{w.one('notnull', 'isna')}()")
+        columns = list(w.names[frame].columns)
+        kept = [name for name in columns if name == "k" or w.chance(0.6)]
+        return w.one(
+            f"{frame}[{test}]",
+            f"{frame}[{test}][{kept}]",
+            f"{frame}[{w.sample(kept, len(kept))}]",
+            f"{frame}.dropna(subset={w.some(columns, 2)})",
+        )
+
+    def assigned(self, frame):
+        w, name = self.w, self.w.one("y", "z", "x", self.of(frame))
+        a, b = (f"{frame}[{self.of(frame, 'iuf')!r}]" for _ in "ab")
+        c = f"{frame}[{self.of(frame)!r}]"
+        text = w.one(
+            *[f"{a} {w.choice('+-*/')} {b}"] * 3,
+            f"{a} - {a}.mean()",
+            f"{a}.where({b} > 1)",
+            f"{a}.fillna(0).astype({w.one('int64', 'Int64', 'float32')!r})",
+            f"{a}.{w.one('cumsum', 'abs', 'round', 'diff', 'shift', 'ffill')}()",
+            f"{c}.astype({w.one('category', 'str', 'string', 'object')!r})",
+            f"{c}.astype('str').str.{w.one('upper()', 'len()', 'slice(1)', 'isalnum()')}",
+            f"{c}.astype('str').str.split('w')",
+            f"{c}.dt.{w.one('hour', 'date', 'normalize()')}",
+            f"dd.to_numeric({c}.astype('str'), errors='coerce')",
+            w.one("1", "'same'", "None"),
+        )
+        return f"{frame}.assign(**{{{name!r}: {text}}})"
+
+    def persisted(self, frame):
+        return self.w.one(
+            *[f"{frame}.persist()"] * 3,
+            f"dd.from_delayed({frame}.to_delayed(), meta={frame}._meta, verify_meta=False)",
+            f"{frame}.optimize()",
+        )
+
+    def totals(self, frame):
+        w = self.w
+        by = list(dict.fromkeys([self.key(frame), *[self.of(frame)] * w.chance(0.3)]))
+        group = f"{frame}.groupby({by}{w.options(dropna=[False], observed=[True], sort=[False])})"
+        number, column = self.of(frame, "iuf"), self.of(frame)
+        named = {"x": (number, w.one("sum", "mean", "std", "var", "min", "median"))}
+        named["n"] = column, w.one("count", "first", "last", "size", "max")
+        split = w.options(0.4, split_out=[1, 3, 8])
+        text = w.one(
+            *[f"{group}.agg(**{named}{split})"] * 3,
+            f"{group}[[{number!r}]].{w.one('sum', 'mean', 'var')}({split[2:]})",
+            f"{group}[{column!r}].nunique({split[2:]}).to_frame('n')",
+            f"{group}.size({split[2:]}).to_frame('n')",
+            f"{frame}[{by[0]!r}].value_counts(dropna=False{split}).to_frame('n')",
+        )
+        return text + ".reset_index()" * w.chance(0.7)
+
+    def indexed(self, frame):
+        w = self.w
+        return w.one(
+            f"{frame}.set_index({self.key(frame)!r}{w.options(drop=[False], sort=[False])})",
+            f"{frame}.set_index('k').repartition(npartitions=1)",
+            f"{frame}.reset_index(drop={w.chance(0.5)})",
+        )
+
+    def moved(self, frame):
+        w, key = self.w, self.key(frame)
+        by = list(dict.fromkeys([key, self.of(frame)]))[: w.one(1, 2)]
+        return w.one(
+            f"{frame}.sort_values({by}{w.options(ascending=[False], na_position=['first'])})",
+            f"{frame}.drop_duplicates({by}{w.options(keep=['last'], split_out=[1, 3])})",
+            f"{frame}.shuffle({by}{w.options(npartitions=[2, 9], ignore_index=[True])})",
+            f"{frame}.repartition(npartitions={w.one(1, 2, 5, 11)})",
+        )
+
+    def mapped(self, frame):
+        return self.w.one(
+            f"{frame}.map_partitions(overwrite, meta={frame}._meta, enforce_metadata=False)",
+            f"{frame}.map_partitions(overwrite)",
+            f"{frame}.map_partitions(numbered)",
+            f"{frame}.map_partitions(lambda part, n: part.iloc[::n], {self.w.one(-1, 2)})",
+        )
+
+    def other(self, frame):
+        w = self.w
+        last = w.names[frame].npartitions - 1
+        return w.one(
+            f"dd.concat([{frame}, {w.choice(self.frames)}])",
+            f"{frame}.categorize([{self.key(frame)!r}])",
+            f"{frame}.assign(e={frame}[{self.of(frame)!r}].astype('str').str.split('w')).explode('e')",
+            f"{frame}.explode({self.of(frame, 'O')!r})",
+            f"{frame}.partitions[{[w.randint(0, last) for _ in range(2)]}]",
+            f"{frame}.sample(frac=0.5, random_state=1)",
+            f"{frame}.melt(id_vars=['k'], value_vars=[{self.of(frame, 'iuf')!r}])",
+        )
+
+    # Answers
+
+    def answer(self):
+        w = self.w
+        frame = self.frames[-1] if w.chance(0.85) else w.choice(self.frames + self.tables)
+        with contextlib.suppress(IndexError):
+            w.add(w.one(self.rows_of, self.rows_of, self.summary, self.written)(frame))
+
+    def rows_of(self, frame):
+        return self.w.one(
+            f"see({frame}.compute())",
+            f"see(dask.compute(*{frame}.to_delayed()))",
+            f"see(dask.compute(*{frame}.persist().to_delayed()))",
+            f"see(dask.compute({frame}, {self.w.choice(self.frames + self.tables)}))",
+            f"see({frame}[{self.w.some(self.w.names[frame].columns)}].compute())",
+            f"see({frame}.map_partitions(looked_at, meta=(None, object)).compute())",
+        )
+
+    def summary(self, frame):
+        w, number = self.w, self.of(frame, "iuf")
+        total = w.one("sum", "mean", "std", "min", "nunique", "count", "describe", "idxmax")
+        return w.one(
+            f"see({frame}[{number!r}].{total}().compute())",
+            f"see({frame}.select_dtypes('number').{w.one('sum', 'mean', 'var')}().compute())",
+            *[f"see({self.totals(frame)}.compute())"] * 3,
+            f"see((len({frame}), {frame}.head(4, npartitions=-1), {frame}.tail(2)))",
+            f"see({frame}.nlargest(7, {number!r}).compute())",
+            f"see({frame}[{self.of(frame)!r}].unique().compute())",
+            f"see({frame}[[{number!r}]].to_dask_array(lengths=True).sum(axis=0).compute())",
+        )
+
+    def written(self, frame):
+        w, path = self.w, f"OUT + '/{self.w.name('o')}'"
+        parquet = w.options(
+            0.2,
+            write_index=[False],
+            compression=["zstd", None],
+            write_metadata_file=[True],
+            schema=[None],
+            row_group_size=[50_000 if self.is_large else 10],
+        )
+        text = w.one(
+            *[f"to_parquet({path}, storage_options=SO{parquet})"] * 3,
+            f"to_parquet({path}, storage_options=SO, partition_on=['j'])",
+            f"repartition(npartitions=1).to_parquet({path}, storage_options=SO{parquet})",
+            f"to_csv({path} + '/*.csv', storage_options=SO{w.options(index=[False])})",
+            f"to_csv({path} + '/all.csv', single_file=True, storage_options=SO)",
+            f"to_json({path} + '/*.json', storage_options=SO)",
+        )
+        return f"{frame}.{text}; see(files({path}, SO))"
