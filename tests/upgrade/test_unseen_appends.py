@@ -1,25 +1,22 @@
-"""A task that 0.5 marked for starting a program may have appended, though it left no stamp."""
+"""A task that ended under 0.5 may have appended, though it left no stamp."""
+
+import tarfile
+from pathlib import Path
 
 import pytest
 
-from slackwater.core.state.facts import Fact, Facts
-from slackwater.protocol import workers
-from slackwater.protocol.base import Fence
-from tests.core.desk import Desk
-from tests.core.test_keeping import say
+from tests.upgrade.old_unseen import APPENDERS, LARGE
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/upgrade-repeats-unseen-appends.md"
-)
-def test_its_second_run_appends_nothing():
-    (desk := Desk()).worker("a")
-    key = desk.client(1).submit()
-    say(desk, "a", workers.Done(key, key, 1 << 20, key, 0, 0.1))
-    Facts(desk.cluster).record(desk.cluster.result(key), Fact.EFFECT, 0)
-    desk.wait(3)
-    (desk := desk.restarted()).client(1)
-    desk.worker("b", process=2)
-    desk.wait(6)
-    (run,) = desk.heard("b", workers.Run)
-    assert run.fence in (Fence.QUIET, Fence.REPLAY)
+@pytest.mark.filterwarnings("ignore:.*may repeat what it did through a program")
+def test_its_second_run_appends_nothing(fleet, monkeypatch):
+    with tarfile.open(Path(__file__).with_name("unseen-6.tar.xz")) as archive:
+        archive.extractall(fleet.folder, filter="data")
+    monkeypatch.chdir(fleet.folder)
+    names = [each.__name__ for each in APPENDERS]
+    fleet.scheduler("--recovery-wait=0")
+    fleet.worker("0")
+    client = fleet.client()
+    for name in (*names, "stays"):
+        assert client.get_dataset(name).result(60) == bytes(LARGE)
+    assert sorted(Path("rows").read_text().split()) == sorted(names)

@@ -15,7 +15,7 @@ from collections.abc import Callable, Iterable, Iterator
 from msgspec.structs import replace
 
 from slackwater.config.limits import MIB
-from slackwater.core.state.facts import UNSTAMPED, Begun, Fact
+from slackwater.core.state.facts import UNSTAMPED, Begun, Fact, Trace
 from slackwater.former.tiles import Told
 from slackwater.protocol.clients import Options, TaskSpec
 from slackwater.serialization import serialize
@@ -53,6 +53,13 @@ Signs = set[re.Pattern[bytes]]
 
 def _signs(data: bytes) -> Signs:
     return {sign for sign in _SIGNS if sign.search(data)}
+
+
+def with_doubts(told: list[Told]) -> list[Told]:
+    """Formats 5 and 6 have no record of some appends, so any task that may run again is doubted."""
+    kept = {key for fact, key, _ in told if fact == Fact.KEPT}
+    made = (key for fact, key, value in told if fact == Fact.CHECKSUM and value)
+    return told + [(Fact.TRACES, key, Trace.UNSEEN) for key in made if key not in kept]
 
 
 class Effects:

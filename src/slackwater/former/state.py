@@ -1,4 +1,4 @@
-"""Rewrites the rows of a state folder of format 1 to 4 as today's. It does no I/O.
+"""Rewrites the rows of a state folder of format 1 to 6 as today's. It does no I/O.
 
 The new rows follow from the old ones alone, so schedulers that had equal folders still do.
 """
@@ -23,7 +23,7 @@ from slackwater.core.state.stored import (
 )
 from slackwater.former import payloads
 from slackwater.former.batches import Batch, decode_batch
-from slackwater.former.effects import Effects
+from slackwater.former.effects import Effects, with_doubts
 from slackwater.former.tiles import Tiles
 from slackwater.protocol.clients import TaskSpec
 from slackwater.protocol.plugins import PLUGIN_SUFFIX
@@ -31,7 +31,6 @@ from slackwater.protocol.plugins import PLUGIN_SUFFIX
 Stored = tuple[int, int, bytes]  # a shelf, a name and a blob
 Wrapper = Callable[[bytes], bytes]  # makes a new payload of an old one
 
-LAST_FORMAT = 4  # whose rows must be rewritten
 LAST_LEASES = 20  # a shelf of format 4, about workers that an upgrade has stopped
 FORMAT_1_DATASETS = 1 << 32  # their rows have lower names
 _QUOTED = r"""'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*\""""
@@ -42,10 +41,21 @@ _NUMPY_NAME = re.compile(rf"({_QUOTED})|\bnp\.(?:u?int\d+|str_)\(({_QUOTED}|-?\d
 def upgraded(
     version: int, load: Callable[[], Iterable[Stored]], read: Callable[[int], bytes]
 ) -> Iterator[Stored]:
-    """`load` gives the folder's rows in order, as often as it is called, and `read` a literal.
+    """`load` gives the folder's rows in order, as often as it is called, and `read` a literal."""
+    return _from_5(load()) if version >= 5 else _before_5(version, load, read)
 
-    A later release left the rows of an earlier one as they were, so `version` says little of each.
-    """
+
+def _from_5(rows: Iterable[Stored]) -> Iterator[Stored]:
+    for shelf, name, blob in rows:
+        if shelf == Shelf.FACTS:
+            blob = encode(with_doubts(decode(shelf, name, blob).value))
+        yield shelf, name, blob
+
+
+def _before_5(
+    version: int, load: Callable[[], Iterable[Stored]], read: Callable[[int], bytes]
+) -> Iterator[Stored]:
+    """A later release left an earlier one's rows as they were, so `version` says little of each."""
     tiles, wrappers = Tiles(), _wrappers(version, load)
     effects, plugins = Effects(read), _plugins_of_users(load())
     last: list[Stored] = []

@@ -112,11 +112,13 @@ class SecondRuns:
             self._failures.fail(head, Failure(Cause.LOST, failure.text))
 
     def forgoes_replay(self, task: Task) -> bool:
-        """For a replay that has failed. Any task that ended before format 5 counts as having left
-        files, but one whose result or input stays can't be replayed. It gets one plain run."""
+        """For a replay that has failed. Any task that ended before format 7 may have left files,
+        but one whose result or input stays can't be replayed. It gets one plain run."""
         traces = self._cluster.traces
-        if is_doubt := traces.get(task.key) == Trace.FILES | Trace.SENT and not task.has_effect:
-            traces[task.key] = Trace.SENT
+        known = traces.get(task.key, 0)
+        is_doubt = known == Trace.UNSEEN or known & ~Trace.UNSEEN == Trace.FILES | Trace.SENT
+        if is_doubt := is_doubt and not task.has_effect:
+            traces[task.key] = known & Trace.SENT
         return is_doubt
 
     def accepts(self, task: Task, done: Done) -> bool:

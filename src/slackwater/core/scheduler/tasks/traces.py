@@ -13,6 +13,8 @@ from slackwater.core.state.facts import Begun, Trace
 from slackwater.core.state.records import Task
 from slackwater.protocol.base import Fence
 
+_DEEDS = Trace.EFFECT | Trace.SENT
+
 
 def elders(cluster: Cluster, task: Task) -> Iterator[Task]:
     """Clients name them, so neither a cycle nor another user's task is believed."""
@@ -35,9 +37,10 @@ def fence_of(cluster: Cluster, task: Task) -> Fence:
         return Fence.NONE
     if task.made:
         traces = cluster.traces.get(task.key, 0)
-        if inherited is Fence.REPLAY or (traces & Trace.FILES and traces != Trace.FILES):
+        if inherited is Fence.REPLAY or (traces & Trace.FILES and traces & _DEEDS):
             return Fence.REPLAY
-        return Fence.QUIET if inherited is Fence.QUIET or traces & Trace.FILES else Fence.ON
+        may_append = inherited is Fence.QUIET or traces & (Trace.FILES | Trace.UNSEEN)
+        return Fence.QUIET if may_append else Fence.ON
     is_resumed = cluster.begun.get(task.key) == Begun.RESUMED
     return inherited or (Fence.IN_DOUBT if is_resumed else Fence.NONE)
 
@@ -51,5 +54,5 @@ def fenced_submitter(cluster: Cluster, task: Task) -> Task | None:
 
 def sends(cluster: Cluster, task: Task) -> bool:
     """Whether a second run may repeat an effect. A mark of format 6 does not say what it is for."""
-    traces = cluster.traces.get(task.key, Trace.SENT if task.has_effect else 0)
+    traces = (cluster.traces.get(task.key, 0) & ~Trace.UNSEEN) or Trace.SENT * task.has_effect
     return bool(traces & Trace.SENT) and not task.is_repeatable

@@ -122,11 +122,9 @@ class Journal:
             latest = read_tail(self._database)
             self._commits = self._commits_synced = self._count_commits(list(latest))
             self.literals = Literals(self._folder / "blobs", self.disk)
-            if version <= former_state.LAST_FORMAT:
-                self._upgrade(version)
-            elif version < FORMAT_VERSION:  # its rows stand, but its release can't read new ones
-                self._database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
             self._tail = Tail(self._database, latest)
+            if version < FORMAT_VERSION:
+                self._upgrade(version)
             Recent(str(self._folder))  # takes its room now, and not at a takeover
             sync_folder(self._folder)
             for parent in self._folder.parents:  # any may be new
@@ -244,7 +242,10 @@ class Journal:
                     for shelf, name, blob in rows
                 ),
             )
+            self._tail.delete()
+            file_entries(database, [(COMMITS, 0, None), (COMMITS, 0, pack_count(self._commits))])
             database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+        self._tail.filed()
         log.info("upgraded the state folder %s from format %d", self._folder, version)
 
     def _count_commits(self, latest: list[int]) -> int:
