@@ -32,6 +32,9 @@ def install() -> None:
     after_import("dask.base", _divert_dask)
     after_import("dask.array.wrap", _open_former_ones, needed_by="dask.array.wrap")
     after_import("dask.bag.core", _divert_bags, needed_by="dask.bag")
+    after_import("s3fs.core", _change_s3fs, needed_by="s3fs")
+    after_import("dask.bytes.core", _divert_blocks, needed_by="dask.bytes")
+    after_import("dask.dataframe.io.parquet", _divert_parquet, needed_by="dask.dataframe")
     for reader in ("pyarrow.dataset", "pyarrow.parquet"):
         after_import(reader, lambda _: after_import("pandas", _register_arrow_types, "pandas.io"))
     for change in _changes_to_distributed():
@@ -66,6 +69,28 @@ def _divert_bags(module: Any) -> None:
         from slackwater.dask_compat import bag_maps
 
         bag_maps.install(module)
+
+
+def _change_s3fs(module: Any) -> None:
+    from slackwater.objects import clients, routes
+
+    clients.install(module)
+    if _in_task_process():
+        routes.install(module)
+
+
+def _divert_blocks(module: Any) -> None:
+    if _in_task_process():
+        from slackwater.dask_compat.reading import blocks
+
+        blocks.install_in_tasks(module)
+
+
+def _divert_parquet(package: Any) -> None:
+    if _in_task_process():
+        from slackwater.dask_compat.reading import parquet
+
+        parquet.install(package.core)
 
 
 def _divert_dask(base: Any) -> None:

@@ -84,7 +84,7 @@ def _paths_given(node: Any, finder: Finder) -> Iterator[tuple[Any, str]]:
             kind = type(value)
             if kind is str or issubclass(kind, PurePath):
                 yield beneath(fs, value) if fs else (None, str(value))
-            elif kind is OpenFile:
+            elif issubclass(kind, OpenFile):
                 yield beneath(value.fs, value.path)
             elif kind.__name__ == "FragmentWrapper":
                 packed = value._fragment_packed

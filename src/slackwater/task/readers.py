@@ -26,7 +26,8 @@ MOST_BUSY = 0.25  # of a core, for a process that only waits
 _OURS = {"dask", "slackwater"}
 _READERS = {
     *("getter", "read_block_from_file", "file_to_blocks", "read_json_file", "read_json_chunk"),
-    *("read_partition", "_fragment_to_table", "_are_alike"),
+    *("read_partition", "_fragment_to_table", "_are_alike", "read_each", "open_parquet"),
+    "_read_block",
 }
 _LIBRARIES = {
     *("fsspec", "s3fs", "gcsfs", "adlfs", "zarr", "xarray", "pandas", "pyarrow", "numpy", "toolz"),

@@ -1,0 +1,88 @@
+"""Tunes s3fs's clients for many requests at once, wherever the user has set nothing."""
+
+from __future__ import annotations
+
+import asyncio
+import functools
+import os
+import random
+from collections.abc import Coroutine, Iterable
+from contextvars import ContextVar
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+CONNECTIONS = 32  # for each process; botocore's default is 10
+BUSY = (429, 500, 502, 503, 504)
+# botocore first waits for up to 1 s, and a read is as slow as the slowest of its requests.
+FIRST_WAIT_SECONDS, MOST_ATTEMPTS = 0.02, 11  # 10 s in all, on average
+
+T = TypeVar("T")
+
+
+@dataclass
+class Unsigned:
+    """Has a GET's range left out of its signature, so that the request serves for any other."""
+
+    range: str | None
+    signed: asyncio.Future[Any] | None  # which is given the request, as it is first sent
+
+
+unsigned = ContextVar[Unsigned | None]("unsigned", default=None)
+
+
+def install(s3fs: Any) -> None:
+    """Changes `s3fs.core`."""
+    kind = s3fs.S3FileSystem
+    configure, connect = kind._prepare_config_kwargs, kind.set_session
+
+    @functools.wraps(configure)
+    def with_connections(fs: Any) -> dict[str, Any]:
+        most = fs.storage_options.get("max_concurrency", CONNECTIONS)
+        return {"max_pool_connections": max(most, 10), **configure(fs)}
+
+    @functools.wraps(connect)
+    async def connect_and_tune(fs: Any, *args: Any, **kwargs: Any) -> Any:
+        client = await connect(fs, *args, **kwargs)
+        if "_is_tuned" not in vars(client):
+            client._is_tuned = True
+            client.meta.events.register("before-send.s3.GetObject", _add_range)
+            if not _has_own_retries(fs, client):
+                client.meta.events.register_first("needs-retry.s3", _back_off)
+        return client
+
+    kind._prepare_config_kwargs, kind.set_session = with_connections, connect_and_tune
+
+
+def _has_own_retries(fs: Any, client: Any) -> bool:
+    has_mode = "AWS_RETRY_MODE" in os.environ or "retry_mode" in fs.session.get_scoped_config()
+    return has_mode or "retries" in fs.config_kwargs or len(client.meta.config.retries) > 1
+
+
+def _add_range(request: Any, **_: Any) -> None:
+    if (asked := unsigned.get()) is not None:
+        if asked.range:
+            request.headers["Range"] = asked.range
+        if asked.signed and not asked.signed.done():
+            asked.signed.set_result(request)
+
+
+def _back_off(response: Any, attempts: int, **_: Any) -> float | None:
+    is_busy = response is not None and response[0].status_code in BUSY
+    return wait_after(attempts) if is_busy and attempts < MOST_ATTEMPTS else None
+
+
+def wait_after(attempts: int) -> float:
+    """Draws from the system, as a task may have seeded `random`."""
+    return random.SystemRandom().uniform(0, FIRST_WAIT_SECONDS * 2 ** (attempts - 1))
+
+
+async def together(coroutines: Iterable[Coroutine[Any, Any, T]]) -> list[T]:
+    """Their results. If one fails the others are stopped, and its error is raised as it is."""
+    try:
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(each) for each in coroutines]
+    except BaseExceptionGroup as errors:
+        first = errors.exceptions[0]
+    else:
+        return [each.result() for each in tasks]
+    raise first

@@ -1,0 +1,46 @@
+"""Sends s3fs's large reads and writes over many connections. Only task processes do so."""
+
+from __future__ import annotations
+
+import functools
+from typing import Any
+
+from slackwater.objects import is_plain_s3
+from slackwater.system import sources
+
+
+def install(s3fs: Any) -> None:
+    """Changes `s3fs.core`. Zarr reads and writes whole objects, and all others use files."""
+    system, file = s3fs.S3FileSystem, s3fs.S3File
+    cat, pipe, fetch = system._cat_file, system._pipe_file, file._fetch_range
+
+    @functools.wraps(cat)
+    async def cat_file(fs: Any, path: str, *args: Any, **kwargs: Any) -> Any:
+        from slackwater.objects import ranges
+
+        if args or any(each is not None for each in kwargs.values()) or not is_plain_s3(fs):
+            return await cat(fs, path, *args, **kwargs)
+        return await ranges.read_whole(fs, path)
+
+    @functools.wraps(pipe)
+    async def pipe_file(fs: Any, path: str, data: Any, *args: Any, **kwargs: Any) -> Any:
+        from slackwater.objects import uploads
+
+        if sources.is_signing and uploads.suits(fs) and not (args or kwargs):
+            kwargs["chunksize"] = max(uploads.PART, len(data) // uploads.PARTS_A_SIZE)
+        return await pipe(fs, path, data, *args, **kwargs)
+
+    @functools.wraps(fetch)
+    def fetch_range(file: Any, start: int, end: int) -> Any:
+        import fsspec.asyn
+
+        from slackwater.objects import ranges
+
+        fs = file.fs
+        is_large = min(end, file.size) - start > 2 * ranges.PIECE
+        if not (is_large and is_plain_s3(fs) and file.req_kw == fs.req_kw):
+            return fetch(file, start, end)
+        version = ranges.Version(fs, file.path, file.size, file.details.get("ETag", ""))
+        return fsspec.asyn.sync(fs.loop, version.read, start, end)
+
+    system._cat_file, system._pipe_file, file._fetch_range = cat_file, pipe_file, fetch_range

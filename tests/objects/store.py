@@ -1,0 +1,63 @@
+"""The stand-in for S3, with conditions, pages, faults and a log of requests."""
+
+from tests.libraries import s3
+
+
+class Store(s3.S3):
+    """`fault(handler)` may return a status, "cut" to cut a body short, or "mute" to say nothing."""
+
+    request_queue_size = 128
+
+    def __init__(self):
+        super().__init__()
+        self.RequestHandlerClass = _Handler
+        self.log = []  # (method, key, query, bytes in the answer)
+        self.fault = lambda handler: None
+        self.checks_conditions = self.takes_ranges = True
+        self.page = 1000
+
+    def asked(self, method="GET"):
+        return [each for each in self.log if each[0] == method and each[1]]
+
+    @property
+    def sent(self):
+        return sum(each[3] for each in self.asked())
+
+
+class _Handler(s3._Handler):
+    def answer(self, usual):
+        self.fate = fault = self.server.fault(self)
+        if isinstance(fault, int):
+            code = {503: "SlowDown", 403: "AccessDenied"}[fault]
+            return fault, s3._xml("Error", Code=code), {}
+        answer = usual()
+        self.server.log.append((self.command, self.key, self.query, len(answer[1])))
+        if fault == "mute":
+            raise ConnectionError
+        return answer
+
+    def end_headers(self):
+        super().end_headers()
+        if getattr(self, "fate", None) == "cut":
+            self.wfile.write(b"\0")
+            raise ConnectionError
+
+    def get(self):
+        return self.answer(self.read)
+
+    head = get
+
+    def read(self):
+        if not self.server.takes_ranges:
+            del self.headers["Range"]
+        status, body, headers = super().get()
+        wanted = self.headers.get("If-Match") if self.server.checks_conditions else None
+        if wanted and wanted != headers["ETag"]:
+            return 412, s3._xml("Error", Code="PreconditionFailed"), {}
+        return status, body, headers
+
+    def put(self):
+        return self.answer(super().put)
+
+    def post(self):
+        return self.answer(super().post)

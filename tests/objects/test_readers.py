@@ -1,0 +1,133 @@
+"""Dask's readers give the same frames through fetched ranges, and fetch no more than they need."""
+
+import io
+import random
+
+import dask
+import dask.array as da
+import dask.dataframe as dd
+import numpy as np
+import pandas as pd
+import pytest
+from dask.bytes.core import read_block_from_file
+
+import slackwater.graph  # noqa: F401
+from slackwater.dask_compat.exchanges import declaring
+from slackwater.dask_compat.reading import blocks
+from slackwater.dask_compat.reading.parquet import read_each
+
+
+def frame(seed, rows):
+    draw = np.random.default_rng(seed)
+    numbers = draw.integers(0, 2**60, rows)
+    return pd.DataFrame(
+        {
+            "a": numbers,
+            "a.b": np.where(numbers % 5, draw.random(rows), np.nan),
+            "text": pd.array([f"w{n % 50}" if n % 7 else None for n in numbers], "string"),
+            "lists": [[1, n] for n in numbers],
+            "wide": draw.random(rows),
+            "at": np.arange(rows) + seed * 10_000,
+        }
+    )
+
+
+def put(store, key, rows, **options):
+    rows.to_parquet(file := io.BytesIO(), **options)
+    store.objects[key] = file.getvalue()
+
+
+def planned(store, **options):
+    with declaring():
+        read = dd.read_parquet("s3://bucket/t", storage_options=store.options, **options).expr
+        return read._io_func, list(read._plan["parts"])
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_parquet_gives_dasks_frames(store, fs, small, seed):
+    draws = random.Random(seed)
+    folders, has_index = draws.choice(["", "k={}/"]), draws.random() < 0.5
+    for at in range(3):
+        rows = frame(at, draws.choice([0, 5, 1500]) if at else 900)
+        rows = (
+            rows.set_index(pd.Index(rows.pop("at").to_numpy() ** 2, name="at"))
+            if has_index
+            else rows
+        )
+        put(store, f"t/{folders.format(at % 2)}{at}.parquet", rows, row_group_size=400)
+    options = {
+        "columns": draws.choice([None, ["a"], ["text", "a.b"], ["lists", "wide"]]),
+        "filters": draws.choice([None, None, [("wide", ">", 0.5)], [[("a", "<", 2**58)]]]),
+        **draws.choice(
+            [{}, {"split_row_groups": 2}, {"blocksize": 90_000, "aggregate_files": True}]
+        ),
+    }
+    reader, parts = planned(store, **options)
+    store.log.clear()
+    ours, requests = read_each(reader, parts), len(store.log)
+    for mine, part in zip(ours, parts, strict=True):
+        pd.testing.assert_frame_equal(mine, reader(part))
+    assert requests
+
+
+def test_only_the_wanted_columns_and_row_groups_are_fetched(store, fs, small):
+    put(store, "t/0.parquet", frame(0, 40_000), row_group_size=10_000)
+    reader, parts = planned(store, columns=["wide"], filters=[("at", "<", 10_000)])
+    store.log.clear()
+    (rows,) = read_each(reader, parts)
+    assert len(rows) == 10_000 and store.sent < len(store.objects["t/0.parquet"]) // 6
+
+
+@pytest.mark.parametrize(
+    "data", [b"", b"PAR1", b"no parquet" * 999, b"\xff" * 9000 + b"PAR1"], ids=len
+)
+def test_a_damaged_file_gives_arrows_error(store, fs, small, data):
+    put(store, "t/0.parquet", frame(0, 10))
+    reader, parts = planned(store, columns=["a"])
+    store.objects["t/0.parquet"] = data
+    fs.invalidate_cache()
+    with pytest.raises((OSError, ValueError)) as dasks:
+        reader(parts[0])
+    with pytest.raises(dasks.type) as ours:
+        read_each(reader, parts)
+    assert str(ours.value) == str(dasks.value)
+
+
+@pytest.mark.parametrize("size", [7, 300, 5000, 10**6])
+def test_blocks_of_text_are_dasks(store, fs, small, monkeypatch, size):
+    monkeypatch.setattr(blocks, "BEYOND", 20)
+    draws = random.Random(size)
+    store.objects["a"] = b"\n".join(b"x" * draws.choice([0, 3, 90]) for _ in range(min(size, 4000)))
+    with declaring():
+        _, (parts,) = dask.bytes.read_bytes("s3://bucket/a", b"\n", False, size, **store.options)
+    for part in parts:
+        arguments = [getattr(each, "value", each) for each in part.dask[part.key].args]
+        assert type(arguments[0]) is blocks.ListedFile
+        assert blocks._read_block(None, *arguments) == read_block_from_file(*arguments)
+
+
+def test_a_night_of_every_format_on_a_cluster(client, store, fs):
+    given = {"storage_options": store.options}
+    rows = pd.DataFrame(
+        np.random.default_rng(0).integers(0, 2**62, (400_000, 4)), columns=[*"abcd"]
+    )
+    with client.as_current(), dask.config.set(scheduler=client):
+        dd.from_pandas(rows, 1).to_parquet("s3://bucket/p", **given)
+        assert len(store.asked("PUT")) > 2
+        store.log.clear()
+        read = dd.read_parquet("s3://bucket/p", **given)
+        pd.testing.assert_frame_equal(read.compute(), rows)
+        assert len(store.asked()) > 4
+
+        dd.from_pandas(few := rows[:3000], 1).to_csv("s3://bucket/c/*.csv", index=False, **given)
+        text = dd.read_csv("s3://bucket/c/*.csv", blocksize=80_000, **given)
+        assert text.npartitions > 1 and (text.compute().to_numpy() == few.to_numpy()).all()
+        store.objects["c/0.csv"] = store.objects["c/0.csv"].replace(b"1", b"2")
+        with pytest.raises(OSError, match="was replaced"):
+            text.sum().compute()
+
+        pytest.importorskip("zarr")
+        da.from_array(rows.to_numpy(), chunks=-1).to_zarr("s3://bucket/z", **given)
+        store.log.clear()
+        assert (da.from_zarr("s3://bucket/z", **given).compute() == rows.to_numpy()).all()
+        assert len([each for each in store.asked() if "/c/" in each[1]]) > 1
