@@ -146,7 +146,9 @@ class Storing:
         objects, errors = self._objects, dict(islice(self.deposits.errors().items(), 8))
         if not self.is_on:
             return None
-        counts = objects.count, objects.size, self._unstored
+        rows = filter(None, map(objects.rows.get, self.deposits.unrecorded))
+        early = [each.object.size for each in rows if each.is_whole]
+        counts = objects.count - len(early), objects.size - sum(early), self._unstored
         return StoreView(objects.store.url, *counts, self.upkeep.error, errors)
 
     def tick(self) -> None:
@@ -178,7 +180,8 @@ class Storing:
             if (result := cluster.result(key)) is None or result.error:
                 continue
             if objects.of(result):
-                unstored += objects.rows[objects.by_key[key]].is_unchecked
+                row = objects.by_key[key]
+                unstored += objects.rows[row].is_unchecked or row in self.deposits.unrecorded
                 continue
             unstored += not result.ready or can_be_stored(result)
             is_settled &= not self._secure(result, writers)

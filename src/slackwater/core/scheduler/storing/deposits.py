@@ -49,6 +49,7 @@ def can_be_stored(result: Result) -> bool:
 class Deposits:
     def __init__(self, cluster: Cluster, rows: Rows, arbiter: Arbiter) -> None:
         self.writing: set[int] = set()  # rows
+        self.unrecorded: set[int] = set()  # rows that are whole, though not yet on disk as such
         self.proven: set[Worker] = set()  # their latest deposits succeeded
         self._cluster = cluster
         self._objects = cluster.objects
@@ -127,6 +128,7 @@ class Deposits:
         self._rows.change(deposit.row, writers=stored.writers - 1, is_whole=result is not None)
         if result is not None and not stored.is_whole:
             cluster.note("store", result, worker, deposit.reason)
+            self.unrecorded.add(deposit.row)
         cluster.history.after_disk(partial(self._recorded, worker, deposit))
         cluster.history.awaited = True
 
@@ -148,6 +150,7 @@ class Deposits:
             self._cluster.tell(worker, order)
 
     def _recorded(self, worker: Worker, deposit: _Deposit) -> None:
+        self.unrecorded.discard(deposit.row)
         if (own := self._by_worker.get(worker)) is None:
             return
         self._end(own, deposit)
