@@ -1,4 +1,4 @@
-"""Gives each lookup table a task of its own.
+"""Gives each lookup table a task of its own, and another that builds its index.
 
 Expressions keep their names, since Dask seeds its sampling with them. They are shared with other
 graphs, so only copies are changed.
@@ -6,9 +6,22 @@ graphs, so only copies are changed.
 
 from __future__ import annotations
 
-from typing import Any
+from collections.abc import Callable, Hashable, Sized
+from functools import cached_property, partial
+from typing import Any, ClassVar
 
-from dask.dataframe.dask_expr._expr import Fused
+import pandas as pd
+from dask.dataframe.dask_expr._expr import Expr, Fused, Isin, Map, _DelayedExpr
+from dask.dataframe.dask_expr._merge import BlockwiseMerge, BroadcastJoin
+from dask.dataframe.multi import _merge_chunk_wrapper
+from dask.task_spec import DataNode, Task, TaskRef
+from dask.tokenize import tokenize
+
+from slackwater.dask_compat.lookups import merging, series
+from slackwater.dask_compat.lookups.merging import LEFT, RIGHT
+from slackwater.dask_compat.private import convert_legacy_task
+
+Layer = dict[Hashable, Any]
 
 
 def expressions(top: Any) -> list[Any]:
@@ -22,19 +35,149 @@ def expressions(top: Any) -> list[Any]:
     return list(found.values())
 
 
+class _Constant(Expr):
+    """Every partition of its user takes all of it."""
+
+    ndim = 0
+
+    def _divisions(self) -> tuple[None, None]:
+        return None, None
+
+
+class _Indexes(_Constant):
+    """One for each partition of the table."""
+
+    _parameters: ClassVar[list[str]] = ["table", "function", "arguments"]
+
+    @cached_property
+    def _name(self) -> str:
+        return f"lookup_index-{tokenize(self.table._name, self.function.__name__, self.arguments)}"
+
+    def _divisions(self) -> Any:
+        return (None,) * (self.table.npartitions + 1)
+
+    def _task(self, name: Any, index: int) -> Task:
+        return Task(name, self.function, TaskRef((self.table._name, index)), *self.arguments)
+
+
+class _Mapper(_Constant):
+    """A series that would otherwise be an argument of each task."""
+
+    _parameters: ClassVar[list[str]] = ["value", "user"]
+
+    @cached_property
+    def _name(self) -> str:
+        return f"lookup_table-{tokenize(self.user)}"
+
+    def _task(self, name: Any, index: int) -> Any:
+        return DataNode(name, self.value)
+
+
 def _planned(expr: Any) -> Any:
-    return _without_tables(expr) if type(expr) is Fused and expr.npartitions > 1 else expr
+    plan = _PLANS.get(type(expr))
+    return plan(expr) if plan else expr
 
 
-def _without_tables(fused: Any) -> Any:
+def _fused(fused: Any) -> Any:
     """Dask would make a member that has one partition again in every task."""
-    members = [_planned(each) for each in fused.exprs if each.npartitions > 1]
+    members = [_planned(e) for e in fused.exprs if e.npartitions > 1 or fused.npartitions == 1]
     inside = {each._name for each in members}
     taken = (other for each in members for other in each.dependencies())
     return _copy(fused, [members, *(each for each in taken if each._name not in inside)])
 
 
-def _copy(expr: Any, operands: list[Any]) -> Any:
-    copy = object.__new__(type(expr))
-    vars(copy).update(vars(expr), operands=operands)
+def _merge(merge: Any) -> Any:
+    sides, options = (merge.left, merge.right), merge.kwargs | {"result_meta": merge._meta}
+    table = LEFT if merge.left.npartitions < merge.right.npartitions else RIGHT
+    if not merging.can_be_table(LEFT if merge.how == "right" else RIGHT, options):
+        return merge
+    function: Callable[..., Any] = merging.merge_pair
+    indexes = []
+    if sides[table].npartitions == 1 < merge.npartitions and merging.can_be_table(table, options):
+        function, options = merging.merge, options | {"table": table}
+        indexes.append(_index_of(sides[table], table, options))
+
+    def task(name: Any, at: int) -> Task:
+        inputs = (merge._blockwise_arg(each, at) for each in (*sides, *indexes))
+        return Task(name, function, *inputs, **options)
+
+    return _copy(merge, [*merge.operands, *indexes], _task=task)
+
+
+def _broadcast(join: Any) -> Any:
+    table = LEFT if join.broadcast_side == "left" else RIGHT
+    if not merging.can_be_table(table, join.kwargs):
+        return join
+    indexes = _index_of((join.left, join.right)[table], table, join.kwargs)
+    layer = partial(_with_indexes, join, table, indexes._name)
+    return _copy(join, [*join.operands, indexes], _layer=layer)
+
+
+def _with_indexes(join: Any, table: int, indexes: str) -> Layer:
+    """Dask has a task for each pair of partitions, so no task needs all of the table."""
+    layer: Layer = join._layer()
+    for key, call in layer.items():
+        if call[1] is _merge_chunk_wrapper:
+            sides, options = call[2:]
+            keys = {each[1] if callable(each[0]) else each for each in sides}
+            left, right = (convert_legacy_task(None, each, keys) for each in sides)
+            index = TaskRef((indexes, sides[table][1]))
+            layer[key] = Task(key, merging.merge, left, right, index, table=table, **options)
+    return layer
+
+
+def _index_of(frame: Any, side: int, options: dict[str, Any]) -> Any:
+    return _new(_Indexes, frame, merging.index_of, [merging.labels_of(side, options)])
+
+
+def _isin(isin: Any) -> Any:
+    values = isin.operand("values")
+    if not (_is_wide_series(isin.frame) and isinstance(values, Expr) and values.npartitions == 1):
+        return isin
+    given = type(values) is _DelayedExpr and getattr(values.obj, "_obj", None)
+    if isinstance(given, Sized) and len(given) < series.LEAST_VALUES:
+        return isin
+    operands = [isin.frame, values, _new(_Indexes, values, series.index_of_values, [])]
+    return _copy(isin, operands, operation=series.isin, _args=operands)
+
+
+def _map(mapped: Any) -> Any:
+    frame, mapper, *options = mapped.operands
+    if not _is_wide_series(frame):
+        return mapped
+    if type(mapper) in (dict, pd.Series) and len(mapper) >= series.LEAST_VALUES:
+        if type(mapper) is dict and set(map(type, mapper)) not in ({int}, {str}):
+            return mapped
+        mapper = _new(_Mapper, pd.Series(mapper), mapped._name)  # as pandas would, in each task
+    elif not isinstance(mapper, Expr) or mapper.npartitions > 1:
+        return mapped
+    index = _new(_Indexes, mapper, series.index_of_mapper, [])
+    arguments = [frame, mapper, mapped.operand("na_action"), index]
+    operands = [frame, mapper, *options, index]
+    return _copy(mapped, operands, operation=series.map_values, _args=arguments)
+
+
+def _is_wide_series(expr: Any) -> bool:
+    return type(expr._meta) is pd.Series and expr.npartitions > 1
+
+
+def _new(kind: Any, *operands: Any) -> Any:
+    """Dask's own way would hash the operands, and look in them for collections."""
+    expr = object.__new__(kind)
+    vars(expr).update(operands=list(operands), _determ_token=None)
+    return expr
+
+
+def _copy(expr: Any, operands: list[Any], **attributes: Any) -> Any:
+    copy = _new(type(expr))
+    vars(copy).update(vars(expr), operands=operands, **attributes)
     return copy
+
+
+_PLANS: dict[type, Callable[[Any], Any]] = {
+    Fused: _fused,
+    BlockwiseMerge: _merge,
+    BroadcastJoin: _broadcast,
+    Isin: _isin,
+    Map: _map,
+}

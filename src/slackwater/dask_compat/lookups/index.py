@@ -1,0 +1,145 @@
+"""A hash index of a table's keys, made only of arrays, so tasks map it and load nothing.
+
+Stored indexes name this module. A change to the layout of slots, or to a hash, needs a new class.
+"""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from slackwater.dask_compat.lookups.keys import Part, UnlikeKeysError, Words, converted, kind_of
+from slackwater.exchange.native import call
+
+SLOT = np.dtype([("word", np.int64), ("group", np.uint32)])
+MOST_ROWS = 2**31  # so that two rows' numbers fit in a word
+IN_CACHE = 1 << 15  # slots. Up to this many they are kept sparse, which spares wrong branches
+
+
+@dataclass(slots=True, frozen=True)
+class Index:
+    """The table's rows that have equal keys are a group. Groups are in order of their first rows.
+
+    A slot holds a lone key that fits in a word, and otherwise a hash, which no two groups share.
+    """
+
+    kinds: list[Any]  # of each key
+    has_nulls: list[bool]
+    slots: Any
+    known: list[Part]  # each group's keys, if the slots hold hashes
+    rows: Any = None  # those of each group in turn, or None if each group is one row
+    starts: Any = None  # of each group among them, and their end
+    most_matches: int = 1
+
+    @classmethod
+    def of(cls, keys: list[Any]) -> Index:
+        if not 0 < len(keys[0]) < MOST_ROWS:
+            raise UnlikeKeysError
+        kinds = list(map(kind_of, keys))
+        columns = list(map(converted, keys, kinds))
+        has_nulls = [nulls is not None for _, nulls in columns]
+        parts = _parts(columns, has_nulls)
+        words, known = _words(parts), [] if _is_one_word(parts) else parts
+        slots, groups, count = _filled(words)
+        if count == len(words):
+            return cls(kinds, has_nulls, slots, known)
+        rows = in_order(groups, np.arange(len(groups)))[1].astype(np.uint32)
+        sizes = np.bincount(groups)
+        starts = np.concatenate([[0], np.cumsum(sizes)])
+        firsts = rows[starts[:-1]]
+        known = [each.take(firsts) for each in known]
+        if known and _confirmed(groups.astype(np.intp), parts, known).min() < 0:
+            raise UnlikeKeysError  # two keys have one hash
+        if 2 * count < len(words):
+            slots = _filled(words[firsts])[0]
+        return cls(kinds, has_nulls, slots, known, rows, starts, int(sizes.max()))
+
+    def groups(self, keys: list[Any]) -> Any:
+        """The group that has each row's keys, or -1."""
+        if not len(keys[0]):
+            return np.empty(0, np.intp)
+        columns = list(map(converted, keys, self.kinds))
+        parts = _parts(columns, self.has_nulls)
+        words = _words(parts)
+        groups = np.empty(len(words), np.intp)
+        call("find_slots", len(words), words, self.slots, self.slots.size // SLOT.itemsize, groups)
+        for (_, nulls), can_match in zip(columns, self.has_nulls, strict=True):
+            if nulls is not None and not can_match:
+                groups[nulls] = -1
+        return _confirmed(groups, parts, self.known) if self.known else groups
+
+    def matches(self, keys: list[Any]) -> Any:
+        """How many of the table's rows each row matches."""
+        return self._sizes(self.groups(keys))
+
+    def pairs(self, keys: list[Any], how: str) -> tuple[Any, Any]:
+        """The rows that match, in order, and the table's. None stands for each row once.
+
+        "left" pairs a row that has no match with -1, and "leftsemi" gives only the first match.
+        """
+        groups = self.groups(keys)
+        if self.rows is None or how == "leftsemi":
+            own = None
+            if how != "left" and not (found := groups >= 0).all():
+                groups = groups[own := np.flatnonzero(found)]
+            if self.rows is not None:
+                groups = self.rows[self.starts[groups]].astype(np.intp)
+            return own, groups
+        sizes = np.maximum(self._sizes(groups), int(how == "left"))
+        own = np.repeat(np.arange(len(groups)), sizes)
+        places = (self.starts[groups] - np.cumsum(sizes) + sizes)[own]
+        places += np.arange(len(own))
+        theirs = self.rows.take(places, mode="clip").astype(np.intp)
+        if how == "left":
+            theirs[(groups < 0)[own]] = -1
+        return own, theirs
+
+    def _sizes(self, groups: Any) -> Any:
+        if self.rows is None:
+            return (groups >= 0).astype(np.intp)
+        return np.where(groups < 0, 0, self.starts[groups + 1] - self.starts[groups])
+
+
+def in_order(first: Any, second: Any) -> tuple[Any, Any]:
+    """Sorts pairs of rows' numbers as single words, many times faster than a stable `argsort`."""
+    both = first.astype(np.int64) << 32
+    both |= second
+    both.sort()
+    return both >> 32, both & 0xFFFFFFFF
+
+
+def _parts(columns: list[tuple[Part, Any]], has_nulls: list[bool]) -> list[Part]:
+    """Where the table has nulls, whether a key is null counts as one more key."""
+    parts = [part for part, _ in columns]
+    for (part, nulls), is_nullable in zip(columns, has_nulls, strict=True):
+        if is_nullable:
+            parts.append(Words(np.zeros(len(part), "i8") if nulls is None else nulls.astype("i8")))
+    return parts
+
+
+def _is_one_word(parts: list[Part]) -> bool:
+    return len(parts) == 1 and type(parts[0]) is Words
+
+
+def _words(parts: list[Any]) -> Any:
+    if _is_one_word(parts):
+        return parts[0].values
+    hashes = np.zeros(len(parts[0]), np.int64)
+    for part in parts:
+        part.mix_into(hashes)
+    return hashes
+
+
+def _filled(words: Any) -> tuple[Any, Any, int]:
+    """The slots, each word's group, and how many groups there are."""
+    size = max(len(words) * 3 // 2, min(8 * len(words), IN_CACHE))
+    slots, groups = np.zeros(size * SLOT.itemsize, np.uint8), np.empty(len(words), np.uint32)
+    return slots, groups, call("fill_slots", len(words), words, slots, size, groups)
+
+
+def _confirmed(groups: Any, parts: list[Part], known: list[Part]) -> Any:
+    for part, theirs in zip(parts, known, strict=True):
+        part.confirm(theirs, groups)
+    return groups

@@ -1,0 +1,69 @@
+"""Each way of using a lookup table builds one index, and gives Dask's own partitions."""
+
+import dask.dataframe as dd
+import numpy as np
+import pandas as pd
+import pytest
+
+from slackwater.dask_compat.lookups.index import Index
+
+from ..exchange.test_differential import describe_with_blocks, parts
+
+PARTS = 5
+KEYS = {"numbers": lambda n: n * 7, "text": lambda n: pd.array(n.astype(str), "string[pyarrow]")}
+
+
+def sales(keys, count=PARTS):
+    def part(at):
+        n = np.random.default_rng(at).integers(0, 150, 40 * (at != 2))
+        return pd.DataFrame({"k": keys(n), "j": n % 2, "units": n % 5})
+
+    return dd.from_map(part, range(count), meta=part(0).iloc[:0], label=f"sales{keys(np.r_[1])[0]}")
+
+
+def table(keys, repeats=0):
+    n = np.random.default_rng(9).permutation(100 + repeats) % 100
+    return pd.DataFrame({"k": keys(n), "j": n % 3, "price": np.arange(len(n))})
+
+
+def one(frame, partitions=1):
+    return dd.from_pandas(frame, partitions, sort=False)
+
+
+def prices(keys):
+    return table(keys).set_index("k").price
+
+
+META = "k", "f8"
+USES = {  # with how many indexes each builds
+    "left": (1, lambda k: sales(k).merge(one(table(k)), "left", on="k")),
+    "pandas": (1, lambda k: sales(k).merge(table(k, 30), on="k")),
+    "two keys": (1, lambda k: sales(k).merge(table(k), "left", on=["k", "j"])),
+    "table first": (1, lambda k: one(table(k, 30)).merge(sales(k), on="k")),
+    "right": (1, lambda k: one(table(k)).merge(sales(k), "right", on="k")),
+    "semi": (1, lambda k: sales(k).merge(one(table(k, 30)), "leftsemi", on="k")),
+    "join": (1, lambda k: sales(k).join(one(prices(k).to_frame()), on="k")),
+    "twice": (1, lambda k: sales(k).merge(t := one(table(k)), on="k").merge(t, on="k")),
+    "pieces": (3, lambda k: sales(k).merge(one(table(k, 30), 3), on="k", broadcast=True)),
+    "left pieces": (3, lambda k: sales(k).merge(one(table(k), 3), "left", "k", broadcast=True)),
+    "first pieces": (2, lambda k: one(table(k), 2).merge(sales(k), "right", "k", broadcast=True)),
+    "isin a list": (1, lambda k: (s := sales(k))[s.k.isin(table(k).k.tolist())]),
+    "isin a set": (1, lambda k: sales(k).k.isin(set(table(k).k.tolist()))),
+    "isin a series": (1, lambda k: sales(k).k.isin(one(table(k)).k)),
+    "isin a few": (0, lambda k: sales(k).k.isin(table(k).k.tolist()[:3])),
+    "map a dict": (1, lambda k: sales(k).k.map(prices(k).to_dict(), meta=META)),
+    "map pandas": (1, lambda k: sales(k).k.map(prices(k), meta=META)),
+    "map a series": (1, lambda k: sales(k).k.map(one(prices(k), 3), meta=META)),
+}
+
+
+@pytest.mark.parametrize("fuse", [False, True])
+@pytest.mark.parametrize("keys", KEYS)
+@pytest.mark.parametrize("use", USES)
+def test_the_index_is_built_once(use, keys, fuse, monkeypatch):
+    count, build = USES[use]
+    built, original = [], Index.of
+    monkeypatch.setattr(Index, "of", lambda keys: built.append(keys) or original(keys))
+    expected, got = (parts(lambda: build(KEYS[keys]).optimize(fuse), hops) for hops in (0, 1))
+    assert list(map(describe_with_blocks, got)) == list(map(describe_with_blocks, expected))
+    assert len(built) == count
