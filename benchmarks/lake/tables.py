@@ -30,7 +30,7 @@ class Night:
         slots = pd.DataFrame(record["slots"], columns=["who", "job", "group", "a", "b", *DOING])
         self.slots = slots.assign(a=slots.a - began, b=slots.b - began)
         if len(self.machines) > 1:  # on one, each worker stands for a machine
-            self.slots["who"] = slots.who.str.partition("/")[0]
+            self.slots["who"] = [name.partition("/")[0] for name in slots.who]
 
     def used(self, readings: list[list[float]], start: float, end: float) -> Reading:
         columns = np.array(readings).T
@@ -73,7 +73,7 @@ class Night:
         overlap = (slots.b.clip(start, end) - slots.a.clip(start, end)) / (slots.b - slots.a + 1e-9)
         count = len(machines) * self.options["workers"] * self.options["slots"]
         doing = slots[DOING].mul(overlap, axis=0).sum() / (count * span)
-        doing["no task"] = 1 - doing.sum()
+        doing["no task"] = 1 - doing.sum()  # a task that lends its slot still counts as running
         used = Reading(*np.sum([self.used(each["readings"], start, end) for each in machines], 0))
         cores = sum(each["cores"] for each in machines) * span
         head = self.used(self.record["head"], start, end)
