@@ -5,16 +5,20 @@ the step only reads, whether pandas may use numexpr, and whether the task stores
 way. An expression is a number, string, slice or None, which stands for itself, or a tuple that
 starts with an operation. Expressions are immutable, so running a step again starts from the same
 arguments.
+
+A payload may instead be a pickled tuple: a *template*, and then a *row* of values. The template is
+the compressed pickle of such a list, with a persistent ID in the place of each value in turn.
 """
 
 from __future__ import annotations
 
 import contextlib
+import io
 import itertools
 import pickle
 import sys
 import zlib
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextvars import ContextVar
 from types import BuiltinFunctionType, CoroutineType
 from typing import TYPE_CHECKING, Any
@@ -177,6 +181,17 @@ class Step:
         return evaluate(self._expression, carried, values)
 
 
+class _Filling(pickle.Unpickler):
+    def __init__(self, template: bytes, row: Iterable[Any]) -> None:
+        if (pickled := _cached.get(template)) is None:
+            _remember(_cached, template, pickled := zlib.decompress(template))
+        super().__init__(io.BytesIO(pickled))
+        self._row = iter(row)
+
+    def persistent_load(self, _: Any) -> Any:
+        return next(self._row)
+
+
 def load(payload: bytes) -> list[Step]:
     """Begins a task, but runs none of its code: a step reports a missing module itself."""
     while _added_attributes:
@@ -186,7 +201,9 @@ def load(payload: bytes) -> list[Step]:
     if until_unloaded:
         unload()
     _loaded.clear()
-    steps = list(itertools.starmap(Step, pickle.loads(payload)))
+    if type(loaded := pickle.loads(payload)) is tuple:
+        loaded = _Filling(loaded[0], loaded[1:]).load()
+    steps = list(itertools.starmap(Step, loaded))
     if steps and not steps[0].keeps_views:
         views.keeps_fewer.set(True)
         until_unloaded.append(lambda: views.keeps_fewer.set(False))

@@ -81,5 +81,5 @@ def test_a_value_that_only_a_delayed_call_uses_is_kept(machine):
 
 def test_partitions_share_one_template():
     expr = derive(frame()).expr.optimize(fuse=False)
-    graph, _ = materialise(expr, keys := expr.__dask_keys__())
+    graph, _, _ = materialise(expr, keys := expr.__dask_keys__())
     assert len({graph[key].func for key in keys}) == 1

@@ -123,6 +123,11 @@ class _Union(Expr):
         return graph
 
 
+def parts_of(expr: Any) -> list[Any]:
+    """The expressions whose graphs go into its own as they are."""
+    return list(expr.operands) if type(expr) is _Union else [expr]
+
+
 def plan(collections: list[Any], optimize_graph: bool, persist: bool) -> Plan:
     """Collections are optimised together where Dask can, so that they share their work."""
     if delayeds.are_plain(collections):

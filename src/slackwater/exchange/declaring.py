@@ -46,21 +46,25 @@ class Unopened(NamedTuple):
 
 
 def declare(
-    name: str, cuts: Sequence[Any], joins: Mapping[int, tuple[Any, ...]], count: int, **notes: Any
+    name: str,
+    cuts: Sequence[Any] | Mapping[Any, Any],
+    joins: Mapping[Any, tuple[Any, ...]],
+    count: int,
+    **notes: Any,
 ) -> dict[Any, Any]:
     """The nodes of an exchange with `count` outputs, of which `joins` has those that are wanted.
 
     Each of `cuts` is a task that gives a source's `Rows`. Each of `joins` is an output's key, a
     function that makes the output from a list of `Rows`, and that function's further arguments.
-    The meeting keeps the `notes`, for whoever plans it.
+    The meeting keeps the `notes`, for whoever plans it. The cuts may be one folded layer, by its
+    sources' numbers, and so may any of the joins.
     """
-    keys = [(f"divide-{name}", source) for source in range(len(cuts))]
-    layer: dict[Any, Any] = {
-        key: Task(key, cut.func, *cut.args, **cut.kwargs)
-        for key, cut in zip(keys, cuts, strict=True)
-    }
+    layer: dict[Any, Any] = {}
+    for source, cut in cuts.items() if isinstance(cuts, Mapping) else enumerate(cuts):
+        key = f"divide-{name}", source
+        layer[key] = Task(key, cut.func, *cut.args, **cut.kwargs)
     meeting = f"exchange-{name}", 0
-    layer[meeting] = Meeting(meeting, steps.meet, count, *map(TaskRef, keys), **notes)
+    layer[meeting] = Meeting(meeting, steps.meet, count, *map(TaskRef, layer), **notes)
     for output, (key, function, *arguments) in joins.items():
         section = f"section-{name}", output
         layer[section] = Section(section, steps.section, TaskRef(meeting), output)

@@ -28,7 +28,7 @@ def own_tasks(topology: Topology, keys: Sequence[Hashable]) -> dict[Hashable, Ta
     for at in np.flatnonzero(is_shared | ~topology.live[targets]).tolist():
         key, target = keys[at], int(targets[at])
         if (future := topology.constants.get(target)) is None:
-            source: Any = topology.keys[target]
+            source: Any = topology.key(target)
             tasks[key] = Task(key, same, TaskRef(source))
         elif future.id in named:
             tasks[key] = Task(key, same, future)

@@ -40,14 +40,14 @@ def assign_options(
     if fixed := {name: _clean(name, v) for name, v in given.items() if not callable(v)}:
         base = msgspec.structs.replace(base or Options(), **fixed)
     varying = [
-        (name, {key: value(key) for key in topology.keys})
+        (name, {key: value(key) for key in map(topology.key, range(len(topology.keys)))})
         for name, value in everywhere.items()
         if callable(value)
     ]
     changes: dict[int, dict[str, Any]] = {}
     for name, values in (*varying, *by_key.items()):
         for key, value in values.items():
-            if (number := topology.index.get(key)) is not None and value is not None:
+            if value is not None and (number := topology.number(key)) >= 0:
                 changes.setdefault(int(topology.target[number]), {})[name] = _clean(name, value)
     if not changes:
         return [base], None

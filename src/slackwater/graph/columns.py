@@ -14,6 +14,7 @@ from typing import Any
 
 from dask.task_spec import GraphNode, Task, TaskRef
 
+from slackwater.dask_compat.expansion.folded import Each, unfolded
 from slackwater.dask_compat.expansion.templates import Template, make_task
 from slackwater.dask_compat.marks import Marked
 from slackwater.dask_compat.private import (
@@ -34,7 +35,7 @@ def fuse_columns(expr: Any, graph: dict[Hashable, Any], wanted: Sequence[Hashabl
     for region in _regions(ordered, simple, users):
         names = [name_of_expression(member) for member in region]
         templates: dict[Hashable, Template] = {}
-        for index in range(region[0].npartitions):
+        for index in _indexes(graph, names, region[0].npartitions):
             keys = [(name, index) for name in names]
             if all(type(graph.get(key)) is Task for key in keys):
                 inner = {key: graph.pop(key) for key in keys}
@@ -42,6 +43,15 @@ def fuse_columns(expr: Any, graph: dict[Hashable, Any], wanted: Sequence[Hashabl
                 if (template := templates.get(shape)) is None:
                     template = templates[shape] = Template(inner, keys[0], outer)
                 graph[keys[0]] = make_task(keys[0], template, (*map(TaskRef, outer),))
+
+
+def _indexes(graph: dict[Hashable, Any], names: list[Hashable], count: int) -> Sequence[Any]:
+    """One for all partitions if all the layers are folded. Otherwise none of them stays so."""
+    keys = [(name, Each(range(count))) for name in names]
+    if all(key in graph for key in keys):
+        return [keys[0][1]]
+    graph.update(unfolded({}, {key: graph.pop(key) for key in keys if key in graph}))
+    return range(count)
 
 
 def _shape(tasks: dict[Any, Task]) -> tuple[Hashable, tuple[Any, ...]]:

@@ -13,6 +13,8 @@ from dask.utils import ensure_dict
 from msgspec.structs import replace
 
 from slackwater.config.limits import MAX_SESSION_TASKS
+from slackwater.dask_compat.expansion.folded import Each, Graph, task_at, unfolded
+from slackwater.dask_compat.expansion.frames import Irregular
 from slackwater.dask_compat.expansion.sizes import chunk_bytes, layered_parts
 from slackwater.dask_compat.marks import mark_in
 from slackwater.dask_compat.private import HLGExpr
@@ -33,7 +35,7 @@ from slackwater.graph.expressions import Annotations, first_output, materialise
 from slackwater.graph.filling import Filler
 from slackwater.graph.fusion import fuse
 from slackwater.graph.gathering import Gathering
-from slackwater.graph.grids import FEW, Team
+from slackwater.graph.grids import FEW, Place, Team
 from slackwater.graph.groups import group_of
 from slackwater.graph.layers import Layers
 from slackwater.graph.marks import assign_marks, is_marked
@@ -76,6 +78,8 @@ def compile_graph(
         if isinstance(graph, HighLevelGraph):
             graph = HLGExpr(dsk=graph, output_keys=list(keys))
         by_key: Annotations = {}
+        layers: Graph = {}
+        varies = any(map(callable, (annotations or {}).values()))
         chunks: dict[str, float] = {}
         namesake = keys[0] if keys else "empty"
         is_collection = not isinstance(graph, Mapping)
@@ -84,24 +88,27 @@ def compile_graph(
         if is_collection:
             namesake = first_output(graph) or namesake
             chunks = chunk_bytes(graph)
-            graph, by_key = materialise(graph, keys)
+            graph, layers, by_key = materialise(graph, keys, may_fold=not (is_layered or varies))
         gathering = Gathering(graph, keys) if gather and is_collection else None
         keys = keys if gathering is None else gathering.keys
         known = {} if known is None else known
-        topology, teams = Topology(ensure_dict(graph), keys, known), {}
+        topology, teams = Topology(ensure_dict(graph), keys, known, layers), {}
         if not gather and (own := aliases.own_tasks(topology, keys)):
-            topology = Topology({**graph, **own}, keys, known)
-        stands_apart = _stands_apart(topology, annotations or {}, by_key)
+            topology = Topology({**graph, **own}, keys, known, layers)
+        stands_apart = _stands_apart(topology, varies, by_key)
         if is_layered and (inlined := transposes.inlined(topology, stands_apart)):
             topology = Topology(inlined, keys, known)
         sized, sizes = topology, node_bytes(topology, chunks) if chunks else None
-        has_own_options = by_key or any(map(callable, (annotations or {}).values()))
-        if sizes is not None and not has_own_options:
+        if sizes is not None and not (by_key or varies):
             inlined = slices.inlined(topology, sizes, chunks, survey)
             topology = Topology(inlined, keys, known) if inlined else topology
         if of_kind(topology, Meeting):
-            plan = Plan(topology, survey, _stands_apart(topology, annotations or {}, by_key))
-            topology, teams = Topology(plan.graph, keys, known), plan.teams
+            try:
+                plan = Plan(topology, survey, _stands_apart(topology, varies, by_key))
+            except Irregular:
+                topology = Topology(unfolded(topology.graph(), layers), keys, known)
+                plan = Plan(topology, survey, _stands_apart(topology, varies, by_key))
+            topology, teams = Topology(plan.graph, keys, known, plan.layers), plan.teams
         choices, kinds = assign_options(topology, options, annotations or {}, by_key)
         choices, kinds, writers = assign_marks(topology, mark_in(annotations or {}), choices, kinds)
         name, layout = group_of(namesake), Layout(topology, teams)
@@ -125,11 +132,8 @@ def compile_graph(
         )
 
 
-def _stands_apart(
-    topology: Topology, everywhere: Mapping[str, Any], by_key: Annotations
-) -> Callable[[int], bool]:
+def _stands_apart(topology: Topology, varies: bool, by_key: Annotations) -> Callable[[int], bool]:
     """Whether a node has options of its own, which it would lose inside another task."""
-    varies = any(map(callable, everywhere.values()))
     annotated = {key for name in SUPPORTED for key in by_key.get(name, ())}
     return lambda at: varies or topology.keys[at] in annotated or is_marked(topology.nodes[at])
 
@@ -173,6 +177,7 @@ class Compiled:
                 f"the graph has {self.steps:,} tasks; the limit is {MAX_SESSION_TASKS:,}"
             )
         self._topology, self._reserve, self._layers = topology, reserve, Layers()
+        self._blocks_of = exchanges.blocks_of
         self._choices, self._kinds = choices, None if kinds is None else compact(kinds)
         hazards.refuse_disk_shuffle(topology)
 
@@ -190,7 +195,7 @@ class Compiled:
         sizes = None if sizes is None else sizes[chains.last]
         outputs = chains.chain[computed]
         for number in exchanges.meetings:  # any other task takes many inputs in packs
-            _refuse_many_blocks(topology.nodes[number])
+            _refuse_many_blocks(topology.keys[number], len(exchanges.blocks_of(number)))
         try:
             sequence = order(chains.edges, outputs, sizes)
         except Cycle as cycle:
@@ -225,13 +230,15 @@ class Compiled:
         np.maximum.at(self._last_user, edges.needed, edges.owners)
         self._last_user[list(self._outputs)] = -1  # the client holds these itself
         self._first_key = first = reserve(len(sequence))
-        self._teams = {
-            first + places[topology.target[each]]: team for each, team in exchanges.teams.items()
-        }
+        self._teams: dict[int, Place] = {}
+        if exchanges.teams:
+            placed = place[topology.target[list(exchanges.teams)]].tolist()
+            pairs = zip(placed, exchanges.teams.values(), strict=True)
+            self._teams = {first + at: team for at, team in pairs if at >= 0}
         self._are_alike = not (self._kinds or self._writers or self._homes or self._teams)
         self._sources = memoryview(_sources(topology, last_nodes, first))
-        by_node = self._previous, self._starts, self._references, self._sources
-        arrays = (np.asarray(each).ctypes.data for each in (self._last_nodes, self._uses, *by_node))
+        by_node = self._previous, self._starts, self._references, topology.rows, self._sources
+        arrays = map(_address, (self._last_nodes, self._uses, *by_node))
         self._chains = OrderedChains(topology.keys, topology.nodes, choices[0], first, *arrays)
         self._address = addressof(self._chains)
 
@@ -260,7 +267,7 @@ class Compiled:
     def drop_graph(self) -> None:
         """After the last batch, so that its tasks are freed while the cluster works."""
         topology = self._topology
-        del self._topology
+        del self._topology, self._blocks_of
         topology.clear()
 
     def _resolver(self, encoder: Encoder, is_blank: bool = False) -> Resolve:
@@ -268,7 +275,7 @@ class Compiled:
 
         def resolve(scope: Scope, key: Hashable) -> Expression:
             if (at := self._next_reference) < 0:
-                number = topology.index[key]
+                number = topology.number(key)
             else:
                 number, self._next_reference = references[at], at + 1
             if (source := sources[number]) >= 0:
@@ -293,7 +300,7 @@ class Compiled:
             for at, each in enumerate(cast, place):
                 each.options = self._options(at, each.deps)
         elif type(self._topology.nodes[last]) is Meeting:
-            return 1 + self._encode_exchange(place, encoder, resolve)
+            return 1 + self._encode_exchange(place, encoder)
         elif not cast:
             tasks = [self._encode_chain(place, encoder, resolve)]
             if shape is not None and encoder.moulds.is_due(shape):
@@ -325,12 +332,15 @@ class Compiled:
         return encoder.add_task(key, group, steps, scope, self._uses[place], options)
 
     def _make_mould(self, place: int, encoder: Encoder, shape: bytes) -> None:
-        nodes, keys = self._topology.nodes, self._topology.keys
+        topology = self._topology
+        nodes, keys = topology.nodes, topology.keys
         members = self._members(self._last_nodes[place], self._previous)
         scope, blanks = Scope(self._resolver(encoder, is_blank=True)), list[EncodedStep]()
         for number in members:
-            self._next_reference = self._starts[number]
-            expression = encoder.step(keys[number], blank_node(nodes[number]), scope)
+            self._next_reference, node = self._starts[number], nodes[number]
+            if topology.is_row(number):
+                node = task_at(node, int(topology.rows[number]), lambda _: BLANK)
+            expression = encoder.step(topology.key(number), blank_node(node), scope)
             blanks.append((BLANK, tuple(scope.used), expression))
             scope.used.clear()
         group = self._layers.group_of([keys[number] for number in members])
@@ -347,19 +357,23 @@ class Compiled:
             taken = next(filter(None, map(self._teams.get, inputs)), None)
             made = self._teams.get(self._first_key + place)
             if where := taken.then(made) if taken and made else taken or made:
-                options = replace(options or Options(), **where._asdict())
+                team, group, regroups = where
+                options = replace(
+                    options or Options(), team=team, source_group=group, regroups=regroups
+                )
         return options
 
     def _steps(
         self, place: int, members: list[int], encoder: Encoder, scope: Scope
     ) -> list[EncodedStep]:
-        nodes, keys, used = self._topology.nodes, self._topology.keys, scope.used
+        topology, used = self._topology, scope.used
         steps: list[EncodedStep] = []
         for number in members:
-            name, self._next_reference = name_of(keys[number]), self._starts[number]
-            is_bags = self._is_partition is not None and self._is_partition(keys[number])
+            key, node = topology.key(number), topology.task(number)
+            name, self._next_reference = name_of(key), self._starts[number]
+            is_bags = self._is_partition is not None and self._is_partition(key)
             try:  # fusing renames a bag's tasks, so their keys tell nothing
-                expression = encoder.step(None if is_bags else keys[number], nodes[number], scope)
+                expression = encoder.step(None if is_bags else key, node, scope)
             except Exception as error:
                 raise unpicklable(name, error) from error
             if is_bags and number == members[-1]:
@@ -369,19 +383,16 @@ class Compiled:
             used.clear()
         return steps
 
-    def _encode_exchange(self, place: int, encoder: Encoder, resolve: Resolve) -> int:
+    def _encode_exchange(self, place: int, encoder: Encoder) -> int:
         """A meeting and the sections that follow it are one task. Returns how many those are."""
-        nodes, scope = self._topology.nodes, Scope(resolve)
-        meeting, self._next_reference = nodes[self._last_nodes[place]], -1
-        for block in meeting.args[1:]:
-            resolve(scope, block.key)
+        nodes, rows, number = self._topology.nodes, self._topology.rows, self._last_nodes[place]
+        meeting, blocks = nodes[number], [self._sources[each] for each in self._blocks_of(number)]
         following = self._last_nodes[place + 1 : place + 1 + self._uses[place]]
-        sections = [nodes[number].args[1] for number in following]
+        wanted = ((each, nodes[each].args[1]) for each in following)
+        sections = [at.values[rows[each]] if type(at) is Each else at for each, at in wanted]
         key, name = self._first_key + place + 1, name_of(meeting.key)
         team = where.team if (where := self._teams.get(self._first_key + place)) else None
-        encoder.filler.add_exchange(
-            key, name, group_of(meeting.key), list(scope.positions), sections, team
-        )
+        encoder.filler.add_exchange(key, name, group_of(meeting.key), blocks, sections, team)
         return len(sections)
 
     @staticmethod
@@ -394,14 +405,18 @@ class Compiled:
 
     def _cycle_error(self, lasts: list[int], previous: Numbers) -> GraphError:
         numbers = [n for last in lasts for n in reversed(self._members(last, previous))]
-        names = [repr(self._topology.keys[n]) for n in numbers[:SHOWN_CYCLE_KEYS]]
+        names = [repr(self._topology.key(n)) for n in numbers[:SHOWN_CYCLE_KEYS]]
         names.append(names[0] if len(numbers) <= SHOWN_CYCLE_KEYS else "...")
         return GraphError(f"the graph has a cycle: {' needs '.join(names)}")
 
 
-def _refuse_many_blocks(meeting: Meeting) -> None:
-    if (blocks := len(meeting.args) - 1) > MOST_BLOCKS:
+def _address(numbers: Any) -> int | None:
+    return np.asarray(numbers).ctypes.data if len(numbers) else None
+
+
+def _refuse_many_blocks(meeting: Hashable, blocks: int) -> None:
+    if blocks > MOST_BLOCKS:
         raise GraphError(
-            f"{name_of(meeting.key)} shuffles {blocks:,} partitions in one step; the limit is "
+            f"{name_of(meeting)} shuffles {blocks:,} partitions in one step; the limit is "
             f"{MOST_BLOCKS:,}, so ask for more than {FEW} outputs"
         )

@@ -59,13 +59,11 @@ def assign_marks(
     search = _Search()
     if not (everywhere or Marked.alive or any(map(search.may_write, topology.functions))):
         return choices, kinds, {}
-    marks = np.zeros(len(topology.keys), np.int64)
-    live = np.flatnonzero(topology.live).tolist()
-    marks[live] = [search.task(topology.nodes[number]) for number in live]
+    marks = topology.by_node(search.task).astype(np.int64)
     # A task's own mark holds. But a writer that appends is not to be called repeatable.
     is_open = (marks & (_ONCE | _REPEATABLE) == 0) | (marks & _ADDS != 0)
     marks[is_open & topology.live] |= int(everywhere)
-    marks[updaters(topology, np.flatnonzero(marks == _WRITES).tolist())] |= _ONCE | _UPDATES
+    marks[updaters(topology, marks == _WRITES)] |= _ONCE | _UPDATES
     found = np.flatnonzero(marks & (_ONCE | _REPEATABLE | _WRITES) == _WRITES)
     writers = dict(zip(found.tolist(), (marks[found] & int(Mark.OPENS) != 0).tolist(), strict=True))
     marks[marks & (_ONCE | _REPEATABLE) == 0] = 0
@@ -74,7 +72,7 @@ def assign_marks(
     pairs = (marks & ~_WRITES) * len(choices) + (0 if kinds is None else kinds)
     distinct, firsts, numbers = np.unique(pairs, return_index=True, return_inverse=True)
     refined = [
-        with_mark(choices[pair % len(choices)], pair // len(choices), topology.keys[first])
+        with_mark(choices[pair % len(choices)], pair // len(choices), topology.key(first))
         for pair, first in zip(distinct.tolist(), firsts.tolist(), strict=True)
     ]
     return refined, numbers.astype(np.int32), writers

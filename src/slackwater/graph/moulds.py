@@ -12,6 +12,7 @@ import copy
 import ctypes
 import pickle
 import secrets
+import zlib
 from collections.abc import Iterable
 from typing import Any, NamedTuple
 
@@ -22,6 +23,7 @@ from slackwater.graph.batch import Handle
 from slackwater.graph.nodes import MEMO_ENTRIES, TRANSPARENT, is_plain
 
 WORTH_A_MOULD = 3  # tasks of one shape
+LONGEST_PLAIN = KIB  # a longer mould is compressed
 MOST_FILLING = 16 * KIB
 MOST_FIXED = 1_024  # inputs that all tasks of a shape take
 BLANK: Any = (1 << 62) | secrets.randbits(62)
@@ -43,7 +45,10 @@ class OrderedChains(ctypes.Structure):
         *((name, ctypes.py_object) for name in ("keys", "nodes", "options")),
         ("first_key", ctypes.c_int64),
         *((name, ctypes.c_void_p) for name in ("last_nodes", "uses")),  # by place
-        *((name, ctypes.c_void_p) for name in ("previous", "starts", "references", "sources")),
+        *(
+            (name, ctypes.c_void_p)
+            for name in ("previous", "starts", "references", "rows", "sources")
+        ),
     )
 
 
@@ -69,7 +74,8 @@ class Moulds(dict[bytes, Mould | None]):
         fixed = {key: position for position, key in enumerate(inputs) if key >= 0}
         mould = Mould((*payload.split(_PICKLED_BLANK),), fixed, group, len(example), example)
         fits = len(payload) + MOST_FILLING <= MAX_PAYLOAD_BYTES and len(fixed) <= MOST_FIXED
-        self[shape] = _unframed(mould, len(payload)) if fits else None
+        whole = _unframed(mould, len(payload)) if fits else None
+        self[shape] = _deflated(whole) if whole and len(payload) > LONGEST_PLAIN else whole
 
 
 def _unframed(mould: Mould, length: int) -> Mould | None:
@@ -77,6 +83,16 @@ def _unframed(mould: Mould, length: int) -> Mould | None:
     first, *others = mould.pieces
     is_whole = first[2:11] == pickle.FRAME + (length - 11).to_bytes(8, "little")
     return mould._replace(pieces=(first[:2] + first[11:], *others)) if is_whole else None
+
+
+def _deflated(mould: Mould) -> Mould:
+    """Its casts are a template and a row: see `program`. All that differs is then at the end."""
+    template = zlib.compress((pickle.NONE + pickle.BINPERSID).join(mould.pieces))
+    head = (
+        pickle.PROTO + b"\5" + pickle.MARK + pickle.BINBYTES + len(template).to_bytes(4, "little")
+    )
+    between = (b"",) * (len(mould.pieces) - 2)
+    return mould._replace(pieces=(head + template, *between, pickle.TUPLE + pickle.STOP))
 
 
 def blank_value(value: Any) -> Any:

@@ -10,14 +10,16 @@ from typing import Any
 import numpy as np
 
 from slackwater.dask_compat import native
+from slackwater.dask_compat.expansion.folded import Each
 from slackwater.graph.batch import Handle
 from slackwater.protocol.clients import TaskSpec
 
 
 @functools.cache
 def _library() -> ctypes.PyDLL:
-    handle = Handle("key", 1)
-    native.library().learn_ours(*map(ctypes.py_object, (TaskSpec, handle, handle.id)))
+    handle, column = Handle("key", 1), Each([])
+    examples = TaskSpec, handle, handle.id, column, column.values
+    native.library().learn_ours(*map(ctypes.py_object, examples))
     return native.library()
 
 

@@ -70,6 +70,14 @@ def is_fused(task: Task) -> bool:
     return task.func is execute_subgraph
 
 
+def is_plain_call(node: Any) -> bool:
+    """Whether the encoder meets its references in the order in which a `Reader` finds them."""
+    if type(node) not in TRANSPARENT or is_fused(node):
+        return False
+    inner = (each for each in (*node.args, *node.kwargs.values()) if isinstance(each, GraphNode))
+    return all(type(each) in (Alias, DataNode) or is_plain_call(each) for each in inner)
+
+
 def modernise(value: Any, keys: Container[Hashable]) -> Any:
     """Converts a legacy task as Dask does, but leaves containers of plain data as they are."""
     kind = type(value)

@@ -9,6 +9,8 @@ from itertools import pairwise
 from types import CodeType, FunctionType
 from typing import Any
 
+import numpy as np
+
 from slackwater.graph.topology import Topology
 
 _SUSPENDS = inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR
@@ -19,7 +21,8 @@ def procedures(topology: Topology) -> list[int]:
     found = {id(each) for each in topology.functions if _is_procedure(each)}
     if not found:
         return []
-    return [at for at, node in enumerate(topology.nodes) if id(getattr(node, "func", 0)) in found]
+    is_call = topology.by_node(lambda node: id(getattr(node, "func", 0)) in found)
+    return np.flatnonzero(is_call).tolist()
 
 
 def _is_procedure(function: Any) -> bool:

@@ -2,18 +2,23 @@
 
 from __future__ import annotations
 
-from collections.abc import Hashable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from functools import cached_property
-from itertools import chain
+from itertools import chain, compress, pairwise
 from typing import Any
 
 import numpy as np
 from dask.task_spec import Alias, DataNode, GraphNode, TaskRef
+from numpy.typing import NDArray
 
+from slackwater.dask_compat.expansion import folded
+from slackwater.dask_compat.expansion.folded import Graph
+from slackwater.exchange.declaring import Meeting
 from slackwater.graph import native
 from slackwater.graph.batch import GraphError, Handle, MissingKey
 from slackwater.graph.edges import Edges, Numbers, follow, pick
-from slackwater.graph.nodes import Reader, modern_argument, modernise
+from slackwater.graph.nodes import Reader, is_plain_call, modern_argument, modernise
+from slackwater.graph.rows import Rows
 
 READ_AT_ONCE = 1 << 12  # nodes, after which other threads get the interpreter
 
@@ -23,6 +28,9 @@ class Topology:
 
     Aliases are looked through. Handles, and data that was not asked for, are `constants`: they
     are written into the tasks that use them, and take no part in the edges.
+
+    Each row of the folded `layers` is a node too, but `keys` and `nodes` have only its layer's key
+    and task. `key` and `task` make its own. With layers, no node of `graph` may be a legacy tuple.
     """
 
     def __init__(
@@ -30,10 +38,17 @@ class Topology:
         graph: Mapping[Hashable, Any],
         wanted: Sequence[Hashable],
         known: Mapping[Hashable, Handle],
+        layers: Graph | None = None,
     ) -> None:
+        self.layers = layers = layers or {}
+        self._rows = Rows(graph, layers)
         self.keys = list(graph)
         self.nodes = list(graph.values())
-        self._given = len(self.keys)  # later ones are absent from the graph
+        self._given = len(self.keys)  # then come the layers' rows, and the keys that are absent
+        self.spans = [range(*each) for each in pairwise(self._rows.bounds)]  # by layer
+        for (key, task), span in zip(layers.items(), self.spans, strict=True):
+            self.keys += [key] * len(span)
+            self.nodes += [task] * len(span)
         self._added: dict[Hashable, int] = {}
         self._table = np.zeros(2 << (2 * self._given).bit_length(), np.int32)
         for at in range(0, self._given, READ_AT_ONCE):
@@ -42,11 +57,17 @@ class Topology:
         self.constants: dict[int, Any] = {}
         self._aliases: dict[int, Hashable] = {}
         self._absent: list[int] = []
+        self._gathering: list[int] = []  # meetings that name many rows in one argument
         owners, needed = self._read(graph)
+        if layers:
+            owners, needed = self._with_layers(owners, needed)
         self.asked = self._numbers(list(wanted))
         aliased = self._numbers(list(self._aliases.values()))
         size, self.aliases = len(self.keys), list(self._aliases)
         del self._table  # memory that is used again is far cheaper than new pages
+        self.rows = np.zeros(size if layers else 0, np.int32)  # by node: its place in its layer
+        for span in self.spans:
+            self.rows[span.start : span.stop] = np.arange(len(span))
 
         self.target = self._look_through_aliases(size, aliased)
         self.outputs: Numbers = self.target[self.asked]
@@ -54,7 +75,7 @@ class Topology:
         self.references = pick(self.target, needed) if self._aliases else needed
         edges = Edges(size, owners, self.references).distinct(are_together=True)
         del owners, needed
-        self.live = self._reachable(edges)
+        self.live = _reachable(edges, self.outputs)
         edges = edges.where(edges.at_owners(self.live))
         self.uses = edges.uses()
         self._find_absent(edges, known)
@@ -67,8 +88,54 @@ class Topology:
 
     @cached_property
     def index(self) -> dict[Hashable, int]:
-        """Each key's number. A graph of plain calls does without it."""
-        return dict(zip(self.keys, range(len(self.keys)), strict=True))
+        """The number of each key that is no row's. A graph of plain calls does without it."""
+        return dict(zip(self.keys, range(self._given), strict=False)) | self._added
+
+    def number(self, key: Hashable) -> int:
+        """-1 if it has none."""
+        return number if (number := self._rows.find(key)) >= 0 else self.index.get(key, -1)
+
+    def numbers(self, key: Hashable) -> Numbers:
+        """Of the rows of a folded key."""
+        return self._rows.find_all(key)
+
+    def is_row(self, number: int) -> bool:
+        return self._given <= number < self._rows.bounds[-1]
+
+    def key(self, number: int) -> Hashable:
+        key: Hashable = self.keys[number]
+        return folded.key_at(key, int(self.rows[number])) if self.is_row(number) else key
+
+    def task(self, number: int) -> Any:
+        node = self.nodes[number]
+        return folded.task_at(node, int(self.rows[number])) if self.is_row(number) else node
+
+    def graph(self) -> Graph:
+        """Its tasks that are no rows."""
+        return dict(zip(self.keys[: self._given], self.nodes, strict=False))
+
+    def entries(self) -> Iterator[tuple[int, Any]]:
+        """Each task and each layer, with its number or its first row's."""
+        yield from zip(range(self._given), self.nodes, strict=False)
+        yield from ((span.start, self.nodes[span.start]) for span in self.spans)
+
+    def firsts(self, numbers: Any) -> Any:
+        """The numbers that `entries` has for these nodes."""
+        return numbers - self.rows[numbers] if self.layers else numbers
+
+    def by_node(self, function: Callable[[Any], int]) -> Numbers:
+        """Calls it once for each live task, and once for all the rows of a layer."""
+        found = np.zeros(len(self.nodes), np.int32)
+        live = np.flatnonzero(self.live[: self._given]).tolist()
+        found[live] = [function(self.nodes[number]) for number in live]
+        for span in self.spans:
+            found[span.start : span.stop] = function(self.nodes[span.start])
+        found[~self.live] = 0
+        return found
+
+    def needed_by(self, ends: Numbers) -> NDArray[np.bool_]:
+        """By node, whether it is one of them or leads to one."""
+        return _reachable(self.edges, np.unique(ends))
 
     def data_by_key(self) -> dict[Hashable, Any]:
         """The constants that are no handles, under their aliases too."""
@@ -118,6 +185,39 @@ class Topology:
         owners[plain:] = np.repeat(self.others, lengths)
         return owners, np.frombuffer(needed, np.int32)
 
+    def _with_layers(self, owners: Numbers, needed: Numbers) -> tuple[Numbers, Numbers]:
+        """Adds the references of all rows. A layer's task is read once."""
+        count = len(needed)
+        parts = [(owners, needed, self.starts, self.others)]
+        for task, span in zip(self.layers.values(), self.spans, strict=True):
+            keys: list[Hashable] = []
+            self.reader.references(task, keys)
+            rows = np.arange(span.start, span.stop, dtype=np.int32)
+            table = np.empty((len(rows), len(keys)), np.int32)
+            for place, key in enumerate(keys):
+                table[:, place] = self._all_numbers(key)
+            if is_plain_call(task):
+                starts, others = count + (rows - span.start) * len(keys), rows[:0]
+            else:
+                starts, others = np.full(len(rows), -1, np.int32), rows
+            parts.append((rows.repeat(len(keys)), table.ravel(), starts, others))
+            count += table.size
+        for number in self._gathering:
+            blocks = [self._all_numbers(each.key) for each in self.nodes[number].args[1:]]
+            needed = np.concatenate(blocks)
+            parts.append((np.full(len(needed), number, np.int32), needed, needed[:0], needed[:0]))
+        owners, needed, self.starts, self.others = map(np.concatenate, zip(*parts, strict=True))
+        return owners, needed
+
+    def _all_numbers(self, key: Hashable) -> Numbers:
+        """As `_numbers`, for the rows that one key names."""
+        if not folded.is_folded(key):
+            return self._numbers([key])
+        numbers = self._rows.find_all(key)
+        if (others := numbers < 0).any():
+            numbers[others] = self._numbers(list(compress(folded.keys_in(key), others.tolist())))
+        return numbers
+
     def _read_node(self, number: int) -> list[Hashable]:
         node = self.nodes[number]
         found: list[Hashable] = []
@@ -130,12 +230,18 @@ class Topology:
             else:
                 self._aliases[number] = found[0]
             return []
+        elif type(node) is Meeting and self.layers and any(map(folded.is_folded, found)):
+            self._gathering.append(number)
+            return []
         return found
 
     def _numbers(self, keys: list[Hashable]) -> Numbers:
         """A key that the graph lacks gets a new number."""
         numbers = np.empty(len(keys), np.int32)
         self._in_table("find_keys", keys, len(keys), numbers)
+        if self.layers:
+            rest = np.flatnonzero(numbers < 0)
+            numbers[rest] = [self._rows.find(keys[at]) for at in rest.tolist()]
         for at in np.flatnonzero(numbers < 0).tolist():
             number = numbers[at] = self._added.setdefault(keys[at], len(self.keys))
             if number == len(self.keys):
@@ -157,13 +263,6 @@ class Topology:
                     raise GraphError(f"the graph has a cycle of aliases at {self.keys[end]!r}")
         return target
 
-    def _reachable(self, edges: Edges) -> np.typing.NDArray[np.bool_]:
-        count, live = len(edges.owners), np.zeros(edges.size, np.bool_)
-        given = len(self.outputs), self.outputs, count, edges.owners, edges.needed
-        scratch = np.full(edges.size, count, np.int32), np.empty(edges.size, np.int32)
-        native.call("mark_needed", *given, *scratch, live)
-        return live
-
     def _find_absent(self, edges: Edges, known: Mapping[Hashable, Handle]) -> None:
         for number in self._absent:
             if not self.live[number]:
@@ -171,6 +270,14 @@ class Topology:
             key = self.keys[number]
             if (handle := known.get(key)) is None:
                 users = edges.owners[edges.needed == number]
-                reason = f"{self.keys[users[0]]!r} needs" if len(users) else "was asked for"
+                reason = f"{self.key(users[0])!r} needs" if len(users) else "was asked for"
                 raise MissingKey(f"the graph has no key {key!r}, which {reason}")
             self.constants[number] = handle
+
+
+def _reachable(edges: Edges, ends: Numbers) -> NDArray[np.bool_]:
+    count, live = len(edges.owners), np.zeros(edges.size, np.bool_)
+    given = len(ends), ends, count, edges.owners, edges.needed
+    scratch = np.full(edges.size, count, np.int32), np.empty(edges.size, np.int32)
+    native.call("mark_needed", *given, *scratch, live)
+    return live

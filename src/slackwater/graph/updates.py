@@ -5,61 +5,78 @@ from __future__ import annotations
 import os
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from pathlib import PurePath
 from typing import Any
 
+import numpy as np
+from numpy.typing import NDArray
+
+from slackwater.dask_compat.expansion.folded import Each, length
 from slackwater.dask_compat.writing.arguments import Finder, calls_in
 from slackwater.dask_compat.writing.drafts import beneath, save_array
 from slackwater.dask_compat.writing.known import rule_for, with_drafts
 from slackwater.graph.topology import Topology
 
 _Place = tuple[str, int]  # a path, and how many folders like `year=2020` are left out of it
+LISTED_AFTER = 64  # files of one folder, after which its links are found all at once
 
 
-def updaters(topology: Topology, writers: Iterable[int]) -> list[int]:
+def updaters(topology: Topology, writes: NDArray[np.bool_]) -> list[int]:
     """A file counts as read if a task that leads to such a writer is given its path.
 
     Two addresses of S3 are taken for two stores. If they are one, system/sources.py finds out."""
     written: dict[_Place, list[tuple[int, str]]] = defaultdict(list)
-    names = set[str]()
-    for number in writers:
-        for function, args in calls_in(topology.nodes[number], {}):
-            for fs, path, depth in _targets(function, args):
-                written[real := _real(path), depth].append((number, _address(fs)))
-                names.update(map(os.path.basename, (path, real)))
+    names, paths = set[str](), _Paths()
+    for first in np.unique(topology.firsts(np.flatnonzero(writes))).tolist():
+        for function, args in calls_in(topology.nodes[first], {}):
+            fs, files, depth = _targets(function, args, length(topology.keys[first]))
+            address = _address(fs)
+            for row, path in files:
+                written[real := paths.real(path), depth].append((first + row, address))
+                names.update((path.rpartition("/")[2], real.rpartition("/")[2]))
     if not written:
         return []
     finder = _finder_of(names)
     pairs = [
         (reader, writer)
-        for reader, node in enumerate(topology.nodes)
-        for fs, path in _paths_given(node, finder)
+        for first, node in topology.entries()
+        for rows, fs, path in _paths_given(node, finder, length(topology.keys[first]))
         if path.rpartition("/")[2] in names
-        for place in _places(path)
+        for place in paths.places(path)
         for writer, address in written.get(place, ())
-        if not address or _address(fs) in ("", address)
+        if writes[writer] and (not address or _address(fs) in ("", address))
+        for reader in range(first + rows.start, first + rows.stop)
     ]
-    before = _leading_to(topology, {writer for _, writer in pairs}) if pairs else set()
-    return [writer for reader, writer in pairs if reader in before or reader in topology.constants]
+    if not pairs:
+        return []
+    is_before = topology.needed_by(np.array([writer for _, writer in pairs], np.int32))
+    return [writer for reader, writer in pairs if is_before[reader] or reader in topology.constants]
 
 
-def _targets(function: Any, args: list[Any]) -> Iterator[tuple[Any, str, int]]:
+def _targets(
+    function: Any, args: list[Any], count: int
+) -> tuple[Any, Iterable[tuple[int, str]], int]:
+    """Their file system, each of `count` rows with its file, and the depth of a `_Place`."""
     from fsspec.core import OpenFile
 
+    def each_row(value: Any) -> Iterable[tuple[int, Any]]:
+        return enumerate(value.values if type(value) is Each else [value] * count)
+
     if function is save_array:
-        yield None, args[0], 0
-    elif type(function).__name__ == "ToParquetFunctionWrapper":
-        naming = function.name_function or "part.{}.parquet".format
-        name = naming(args[1][0] + function.i_offset)
+        return None, each_row(args[0]), 0
+    if type(function).__name__ == "ToParquetFunctionWrapper":
+        naming, offset = function.name_function or "part.{}.parquet".format, function.i_offset
         fs, folder = beneath(function.fs, function.path)
-        yield fs, f"{folder}/{name}", len(function.partition_on or ())
-    elif with_drafts(function) is function:
-        return
-    elif function.__module__ == "dask.dataframe.io.orc.arrow":
+        files = ((row, f"{folder}/{naming(at[0] + offset)}") for row, at in each_row(args[1]))
+        return fs, files, len(function.partition_on or ())
+    if with_drafts(function) is function:
+        return None, (), 0
+    if function.__module__ == "dask.dataframe.io.orc.arrow":
         fs, folder = beneath(args[2], args[1])
-        yield fs, f"{folder}/{args[3]}", 0
-    else:
-        yield from ((*beneath(f.fs, f.path), 0) for f in args if isinstance(f, OpenFile))
+        return fs, ((row, f"{folder}/{name}") for row, name in each_row(args[3])), 0
+    opened = [beneath(each.fs, each.path) for each in args if isinstance(each, OpenFile)]
+    return opened and opened[0][0], [row for _, path in opened for row in each_row(path)], 0
 
 
 def _finder_of(names: set[str]) -> Finder:
@@ -68,27 +85,39 @@ def _finder_of(names: set[str]) -> Finder:
     def may_be_written(value: Any) -> bool:
         if (kind := type(value)) is str:
             return value.rpartition("/")[2] in names
-        return issubclass(kind, (PurePath, OpenFile)) or kind.__name__ == "FragmentWrapper"
+        return value is not None and (
+            issubclass(kind, (PurePath, OpenFile)) or kind.__name__ == "FragmentWrapper"
+        )
 
     return Finder(may_be_written)
 
 
-def _paths_given(node: Any, finder: Finder) -> Iterator[tuple[Any, str]]:
+def _paths_given(node: Any, finder: Finder, count: int) -> Iterator[tuple[Any, ...]]:
+    """Each with the rows that are given it, and its file system."""
     from fsspec.core import OpenFile
 
     for function, args in calls_in(node, {}):
         if rule_for(function):
             continue
-        fs = function.fs if type(function).__name__ == "ParquetFunctionWrapper" else None
-        for value in finder.within(args):
+        readers = (e for e in (function, *args) if type(e).__name__ == "ParquetFunctionWrapper")
+        fs = next((each.fs for each in readers), None)
+        for rows, value in _within(args, finder, count):
             kind = type(value)
             if kind is str or issubclass(kind, PurePath):
-                yield beneath(fs, value) if fs else (None, str(value))
+                yield rows, *(beneath(fs, value) if fs else (None, str(value)))
             elif issubclass(kind, OpenFile):
-                yield beneath(value.fs, value.path)
+                yield rows, *beneath(value.fs, value.path)
             elif kind.__name__ == "FragmentWrapper":
                 packed = value._fragment_packed
-                yield None, str(packed[1] if packed else value.fragment.path)
+                yield rows, None, str(packed[1] if packed else value.fragment.path)
+
+
+def _within(args: list[Any], finder: Finder, count: int) -> Iterator[tuple[range, Any]]:
+    yield from ((range(count), value) for value in finder.within(args))
+    for column in (each.values for each in args if type(each) is Each):
+        if type(column) in (list, tuple) and set(map(type, column)) != {int}:
+            for row, given in enumerate(column):
+                yield from ((range(row, row + 1), value) for value in finder.within((given,)))
 
 
 def _address(fs: Any) -> str:
@@ -98,25 +127,34 @@ def _address(fs: Any) -> str:
     return str(fs.endpoint_url or fs.client_kwargs.get("endpoint_url") or "default")
 
 
-def _places(path: str) -> Iterator[_Place]:
-    yield _real(path), 0
-    (folder, name), depth = os.path.split(path), 0
-    while "=" in os.path.basename(folder):
-        folder, depth = os.path.dirname(folder), depth + 1
-        yield _real(os.path.join(folder, name)), depth
+class _Paths:
+    """Follows links. A folder of many files costs a few calls of the system in all."""
 
+    def __init__(self) -> None:
+        self._counts: defaultdict[str, int] = defaultdict(int)
+        self._listed: dict[str, tuple[str, set[str]]] = {}  # where it is, and its irregular names
 
-def _real(path: str) -> str:
-    return os.path.realpath(path.rpartition("://")[2])
+    def places(self, path: str) -> Iterator[_Place]:
+        yield self.real(path), 0
+        (folder, _, name), depth = path.rpartition("/"), 0
+        while "=" in folder.rpartition("/")[2]:
+            folder, depth = os.path.dirname(folder), depth + 1
+            yield self.real(os.path.join(folder, name)), depth
 
+    def real(self, path: str) -> str:
+        folder, _, name = path.rpartition("/")
+        if listed := self._listed.get(folder):
+            if name not in listed[1]:
+                return listed[0] + name
+        elif (count := self._counts[folder] + 1) < LISTED_AFTER:
+            self._counts[folder] = count
+        elif "/" in path:
+            self._list(folder)
+        return os.path.realpath(path.rpartition("://")[2])
 
-def _leading_to(topology: Topology, ends: set[int]) -> set[int]:
-    needs = defaultdict(list)
-    edges = topology.edges
-    for owner, needed in zip(edges.owners.tolist(), edges.needed.tolist(), strict=True):
-        needs[owner].append(needed)
-    found = set[int]()
-    while ends:
-        found |= ends
-        ends = {each for end in ends for each in needs[end]} - found
-    return found
+    def _list(self, folder: str) -> None:
+        real, links = os.path.realpath(f"{folder}/".rpartition("://")[2]), {"", ".", ".."}
+        with suppress(PermissionError):  # its files may still be open to us
+            with suppress(FileNotFoundError, NotADirectoryError), os.scandir(real) as entries:
+                links.update(each.name for each in entries if each.is_symlink())
+            self._listed[folder] = os.path.join(real, ""), links

@@ -11,11 +11,12 @@ from enum import IntEnum
 from typing import Any, NamedTuple, cast
 
 import lz4.block
-from msgspec import Struct, field
+from msgspec import Raw, Struct, field
 from msgspec.msgpack import Decoder, encode
+from msgspec.structs import replace
 
 from slackwater.protocol.base import Failure
-from slackwater.protocol.clients import PackedSubmit, Refused
+from slackwater.protocol.clients import PackedSubmit, Refused, Submit
 from slackwater.protocol.coordination import Item, Process
 from slackwater.protocol.history import JobRecord
 from slackwater.protocol.stamps import Stamps
@@ -24,12 +25,16 @@ from slackwater.protocol.views import GroupReport, JobError
 
 Row = tuple[int, int, bytes | None]
 
+LEAST_COMPRESSED = 64  # tasks of a batch
+_BYTES = b"\xc4\xc5\xc6"  # how msgpack's bytes begin
+_BLOCK = Decoder(memoryview)
+
 
 class Shelf(IntEnum):
     """Each holds one row for a name, except FACTS, whose rows add up."""
 
     SESSION = 1  # name: its number
-    BATCH = 2  # name: its first key
+    BATCH = 2  # name: its first key; see `batch_row`
     FACTS = 3  # name: as its batch; a list of (Fact, key, value)
     DATASET = 4  # name: a number of its own
     FILE = 5  # name: its version
@@ -318,4 +323,13 @@ _DECODERS: dict[int, Decoder[Any]] = {
 def decode(shelf: int, name: int, blob: bytes | None) -> Record:
     if blob is None:
         return Record(shelf, name, None)
-    return Record(shelf, name, _DECODERS[shelf].decode(blob), len(blob))
+    value = _DECODERS[shelf].decode(blob)
+    if shelf == Shelf.BATCH and memoryview(value.tasks)[0] in _BYTES:
+        value.tasks = Raw(lz4.block.decompress(_BLOCK.decode(value.tasks)))
+    return Record(shelf, name, value, len(blob))
+
+
+def batch_row(submit: Submit, tasks: Raw, count: int) -> bytes:
+    """Similar tasks have most of their bytes in common, so many are stored as an LZ4 block."""
+    stored: Any = lz4.block.compress(tasks) if count >= LEAST_COMPRESSED else tasks
+    return encode(replace(submit, tasks=stored, kit=b""))

@@ -7,7 +7,7 @@ that is made from them changes.
 from __future__ import annotations
 
 from collections.abc import Hashable
-from itertools import accumulate, pairwise
+from itertools import accumulate, chain, pairwise
 from operator import getitem
 from typing import Any
 
@@ -18,6 +18,7 @@ from dask.tokenize import tokenize
 from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.exchanges.stages import MAX_BRANCH, count_stages
 from slackwater.dask_compat.exchanges.switch import is_on
+from slackwater.dask_compat.expansion.folded import each_of, folding_only, item
 from slackwater.exchange.declaring import Unopened, declare
 
 Layer = dict[Hashable, Any]
@@ -62,6 +63,11 @@ def _shuffle(original: Any, *args: Any, **kwargs: Any) -> Any:
 def _graph(original: Any, top: Any) -> Any:
     if not is_on():
         return original(top)
+    with folding_only(top):
+        return _layers(top)
+
+
+def _layers(top: Any) -> Layer:
     from slackwater.dask_compat.exchanges.files import Files
     from slackwater.dask_compat.exchanges.indexes import with_unused_index
     from slackwater.dask_compat.exchanges.merges import Merges
@@ -109,7 +115,8 @@ def _unopened(shuffle: Any, is_bare: bool, files: Parts) -> Layer:
     from slackwater.exchange.slices import Side
 
     layer = _direct(shuffle, is_bare, files)
-    for name, place in shuffle.__dask_keys__():
+    name = shuffle._name
+    for place in each_of(shuffle.npartitions):
         arguments = layer.pop((_NO_INDEX * is_bare + name, place)).args
         key = _side(name, is_bare), place
         layer[key] = Task(key, Side, *arguments)
@@ -215,20 +222,26 @@ def _direct(shuffle: Any, is_bare: bool, files: Parts) -> Layer:
     bounds = list(accumulate(map(len, parts), initial=0))
     is_one_step = stages == 1 and (bounds[-1] == sources or shuffle.frame._name in files)
     spans = [range(sources)] if is_one_step else summaries.spans(route, bounds)
-    cuts: list[Any] = []
-    for place, span in enumerate(spans):
-        noted = (None,) if is_one_step else (route, place)
-        for key, piece in ((key, source // together) for source in span for key in parts[source]):
-            given = by, meta, index, piece, only, count * (not cuts), *noted
-            cuts.append(Task(None, frames.cut, TaskRef(key), *given))
+    names, *places = zip(*chain.from_iterable(parts), strict=True)
+    pieces = [source // together for source, each in enumerate(parts) for _ in each]
+    span_of = [
+        n for n, span in enumerate(spans) for _ in range(bounds[span.start], bounds[span.stop])
+    ]
+    counts = [count] + [0] * (bounds[-1] - 1)
+    cuts: Layer = {}
+    for at in each_of(bounds[-1]):
+        noted = (None,) if is_one_step else (route, item(span_of, at))
+        given = by, meta, index, item(pieces, at), only, item(counts, at), *noted
+        part = TaskRef((names[0], *(item(each, at) for each in places)))
+        cuts[at] = Task(None, frames.cut, part, *given)
     label = name
     if shuffle.frame._name in files:
         kind, _, token = name.rpartition("-")
         label = f"{kind}-{tokenize(token, 'by file')}"
     survey = None if is_one_step else TaskRef((f"survey-{label}", 0))
-    joins: dict[int, tuple[Any, ...]] = {}
-    for place, output in enumerate(wanted):
-        if output in joins:
+    joins: dict[Any, tuple[Any, ...]] = {}
+    for place in (each_of if len(set(wanted)) == len(wanted) else range)(len(wanted)):
+        if (output := item(wanted, place)) in joins:
             layer[name, place] = Alias((name, place), joins[output][0])
         else:
             joins[output] = (

@@ -19,6 +19,7 @@ from pandas.api.types import is_list_like, is_scalar
 from slackwater.dask_compat.exchanges import sliced
 from slackwater.dask_compat.exchanges.indexes import are_columns, users_of
 from slackwater.dask_compat.exchanges.totals import Total
+from slackwater.dask_compat.expansion.frames import by_partition, fused, layer_of, task_of
 from slackwater.exchange.slices import INDEX
 
 # Each row of their results depends on that row alone, provided that slices' types agree.
@@ -72,11 +73,10 @@ class Merges:
         if expr._name in self._inside:
             return {}
         if expr._name in self._recipes or expr._name in self._fused:
-            return {key: self._task(expr, key[1]) for key in expr.__dask_keys__()}
-        layer: dict[Hashable, Any] = expr._layer()
-        return layer
+            return by_partition(expr.npartitions, lambda at: [self._task(expr, at)])
+        return layer_of(expr)
 
-    def _task(self, expr: Any, at: int) -> Any:
+    def _task(self, expr: Any, at: Any) -> Any:
         key = expr._name, at
         if recipe := self._recipes.get(expr._name):
             sides = (TaskRef((self._shuffles[name], at)) for name, _ in recipe.shuffles)
@@ -84,8 +84,8 @@ class Merges:
         if inner := self._fused.get(expr._name):
             members = (each for each in expr.exprs if each._name not in inner._inside)
             tasks = (inner._task(each, at if each.npartitions > 1 else 0) for each in members)
-            return Task.fuse(*tasks, key=key)
-        return expr._task(key, at)
+            return fused(tasks, key)
+        return task_of(expr, at)
 
     def _is_only_for(self, expr: Any, user: Any) -> bool:
         return all(each._name == user._name for each in self._users[expr._name])

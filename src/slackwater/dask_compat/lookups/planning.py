@@ -17,6 +17,7 @@ from dask.dataframe.multi import _merge_chunk_wrapper
 from dask.task_spec import DataNode, Task, TaskRef
 from dask.tokenize import tokenize
 
+from slackwater.dask_compat.expansion.frames import uniform
 from slackwater.dask_compat.lookups import merging, series
 from slackwater.dask_compat.lookups.merging import LEFT, RIGHT
 from slackwater.dask_compat.private import convert_legacy_task
@@ -97,6 +98,7 @@ def _merge(merge: Any) -> Any:
         function, options = merging.merge, options | {"table": table}
         indexes.append(_index_of(sides[table], table, options))
 
+    @uniform
     def task(name: Any, at: int) -> Task:
         inputs = (merge._blockwise_arg(each, at) for each in (*sides, *indexes))
         return Task(name, function, *inputs, **options)

@@ -14,10 +14,9 @@ from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.naming import plugins
 from slackwater.core.scheduler.naming.names import Names
 from slackwater.core.state.facts import Fact
-from slackwater.core.state.history import encode
 from slackwater.core.state.records import Result, Session
 from slackwater.core.state.specs import Specs
-from slackwater.core.state.stored import Shelf, StoredFile
+from slackwater.core.state.stored import Shelf, StoredFile, batch_row
 from slackwater.protocol import clients as link
 from slackwater.protocol.base import Cause, Failure, session_of
 from slackwater.protocol.kits import KIT_FILE
@@ -217,7 +216,7 @@ class Intake:
                 raise _Mismatch(mismatch)
             submit.user, submit.by_token = session.user, session.by_token
             submit.files = self._files_for(session, submit)
-            blob = encode(replace(submit, kit=b"") if submit.kit else submit)
+            blob = batch_row(submit, specs.packed, len(specs.keys))
             uploaded = sum(size for _, size in specs.uploaded_literals())
             if objection := self._quota.objection(session.principal, len(blob), uploaded):
                 raise NoRoom(objection)

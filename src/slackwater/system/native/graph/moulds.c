@@ -14,7 +14,7 @@
 #define FEW_ITEMS 8
 #define CONSTANT "\x07"
 
-object *PyObject_CallFunctionObjArgs(object *, ...);
+object *PyObject_CallFunctionObjArgs(object *, ...), *PySequence_GetItem(object *, ssize_t);
 int PyDict_SetItem(object *, object *, object *), PyObject_IsTrue(object *);
 
 struct text {
@@ -25,6 +25,7 @@ struct text {
 struct outline {
     struct text shape, fillings;
     int gaps, inputs;
+    int row; /* of the step that is being added, if that is in a folded layer */
     size_t ends[MOST_GAPS], name, name_end; /* in `fillings` */
     int64_t keys[MOST_INPUTS];
     const int32_t *reference; /* the node that the next reference is to; NULL outside a graph */
@@ -87,6 +88,7 @@ int is_plain(object *value, int nested) {
 static void pickle(struct text *text, object *value) {
     object *kind = value->type;
     ssize_t length;
+    if (text->length > ROOM) return; /* which also ends a container that holds itself */
     if (kind == &PyLong_Type) {
         int64_t number = whole(text, value);
         if (number == (uint8_t)number) return put_number(text, 'K', number, 1);
@@ -105,6 +107,18 @@ static void pickle(struct text *text, object *value) {
         PUT(text, "(");
         for (ssize_t at = 0; at < PyTuple_Size(value); at++) pickle(text, PyTuple_GetItem(value, at));
         PUT(text, "t");
+    } else if (kind == &PyList_Type) {
+        PUT(text, "](");
+        for (ssize_t at = 0; at < PyList_Size(value); at++) pickle(text, PyList_GetItem(value, at));
+        PUT(text, "e");
+    } else if (kind == &PyDict_Type) {
+        object *name, *item;
+        PUT(text, "}(");
+        for (ssize_t at = 0; PyDict_Next(value, &at, &name, &item);) pickle(text, name), pickle(text, item);
+        PUT(text, "u");
+    } else if (kind == &PyBytes_Type) {
+        put_number(text, 'B', length = PyBytes_Size(value), 4);
+        put(text, PyBytes_AsString(value), length);
     } else if (kind == &PySlice_Type) {
         PUT(text, "cbuiltins\nslice\n");
         for (int part = START; part <= STEP; part++) pickle(text, slot(value, part));
@@ -130,13 +144,28 @@ static void add_input(struct outline *outline, int64_t key) {
     put_number(&outline->shape, 'i', at, 1);
 }
 
+static void fill_gap(struct outline *outline, object *value) {
+    int is_tuple = value->type == &PyTuple_Type;
+    if (is_tuple) PUT(&outline->fillings, "K" CONSTANT);
+    pickle(&outline->fillings, value);
+    if (is_tuple) PUT(&outline->fillings, "\x86");
+    end_gap(outline);
+}
+
+/* A new reference to the row's value if this is a column, and else to itself. */
+static object *in_row(struct outline *outline, object *value) {
+    if (value->type != known[EACH]) return Py_NewRef(value);
+    if ((value = PySequence_GetItem(slot(value, VALUES), outline->row))) return value;
+    PyErr_Clear(), spoil(&outline->shape); /* Python will meet it again */
+    return Py_NewRef(&_Py_NoneStruct);
+}
+
 static void add_value(struct outline *outline, object *value) {
-    if (is_plain(value, 0)) {
-        int is_tuple = value->type == &PyTuple_Type;
-        if (is_tuple) PUT(&outline->fillings, "K" CONSTANT);
-        pickle(&outline->fillings, value);
-        if (is_tuple) PUT(&outline->fillings, "\x86");
-        end_gap(outline);
+    if (value->type == known[EACH]) {
+        fill_gap(outline, value = in_row(outline, value));
+        Py_DecRef(value);
+    } else if (is_plain(value, 0)) {
+        fill_gap(outline, value);
     } else if (PyType_IsSubtype(value->type, known[HANDLE])) {
         object *id = slot(value, ID);
         if (!id || id->type != &PyLong_Type) return spoil(&outline->shape);
@@ -226,11 +255,12 @@ static void add_key(struct outline *outline, object *key) {
         put(shape, bytes, length);
     } else if (key->type == &PyTuple_Type && (length = PyTuple_Size(key)) > 1) {
         for (ssize_t at = 0; at < length; at++) {
-            object *item = PyTuple_GetItem(key, at);
+            object *item = in_row(outline, PyTuple_GetItem(key, at));
             at ? PUT(text, ", ") : PUT(text, "(");
             put_item(text, item);
             if (at < 2 && item->type == &PyUnicode_Type) pickle(shape, item);
             else if (!at) spoil(shape);
+            Py_DecRef(item);
         }
         PUT(text, ")");
     } else {
@@ -243,7 +273,7 @@ static void add_key(struct outline *outline, object *key) {
 }
 
 static void begin(struct outline *outline) {
-    outline->shape.length = outline->fillings.length = outline->gaps = outline->inputs = 0;
+    outline->shape.length = outline->fillings.length = outline->gaps = outline->inputs = outline->row = 0;
     outline->reference = 0;
 }
 
@@ -342,7 +372,7 @@ static object *cast_call(object *self, object **given, ssize_t count) {
 struct chains { /* `OrderedChains` in graph/moulds.py */
     object *keys, *nodes, *options;
     int64_t first_key;
-    const int32_t *last_nodes, *uses, *previous, *starts, *references;
+    const int32_t *last_nodes, *uses, *previous, *starts, *references, *rows;
     const int64_t *sources;
 };
 
@@ -361,6 +391,7 @@ static void add_chain(struct outline *outline, const struct chains *chains, int 
     }
     while (length--) {
         outline->reference = chains->references + chains->starts[members[length]];
+        outline->row = chains->rows ? chains->rows[members[length]] : 0;
         add_key(outline, PyList_GetItem(chains->keys, members[length]));
         add_node(outline, PyList_GetItem(chains->nodes, members[length]));
     }

@@ -15,7 +15,7 @@ typedef struct object {
 } object;
 
 extern object PyLong_Type, PyFloat_Type, PyBool_Type, PyComplex_Type, PyUnicode_Type, PyTuple_Type,
-    PySlice_Type, PyDict_Type, _Py_NoneStruct, _Py_TrueStruct;
+    PySlice_Type, PyDict_Type, PyList_Type, PyBytes_Type, _Py_NoneStruct, _Py_TrueStruct;
 object *PyList_GetItem(object *, ssize_t), *PyTuple_GetItem(object *, ssize_t);
 object *PyDict_GetItem(object *, object *), *PyObject_Repr(object *), *PyList_New(ssize_t);
 object *PyObject_CallFunction(object *, const char *, ...), *Py_BuildValue(const char *, ...);
@@ -37,9 +37,10 @@ void PyObject_GC_UnTrack(void *);
 
 /* Both lists are in the order of dask_compat/native.py. graph/native.py fills in their ends. */
 enum { TASK, LIST, TUPLE, SET, DICT, TASK_REF, ALIAS, DATA_NODE, GRAPH_NODE, FUSED, NO_KEYWORDS,
-       HANDLE, TASK_SPEC, KNOWN };
+       HANDLE, TASK_SPEC, EACH, KNOWN };
 enum { KEY, TARGET, VALUE, START, STOP, STEP,
-       FUNC, ARGS, KWARGS, NEEDS, PRODUCES, OWN_KEY, TOKEN, SHOWN, IS_COROUTINE, ID, SLOTS };
+       FUNC, ARGS, KWARGS, NEEDS, PRODUCES, OWN_KEY, TOKEN, SHOWN, IS_COROUTINE, ID, VALUES,
+       SLOTS };
 extern object *known[KNOWN];
 extern int slots[SLOTS];
 

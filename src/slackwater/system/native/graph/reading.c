@@ -33,10 +33,12 @@ EXPORTED void learn(object *classes, object *examples) {
     }
 }
 
-EXPORTED void learn_ours(object *task_spec, object *handle, object *id) {
+EXPORTED void learn_ours(object *task_spec, object *handle, object *id, object *each, object *values) {
     known[TASK_SPEC] = task_spec;
     known[HANDLE] = handle->type;
     slots[ID] = word_with(handle, id);
+    known[EACH] = each->type;
+    slots[VALUES] = word_with(each, values);
 }
 
 struct entry {

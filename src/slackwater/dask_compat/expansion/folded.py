@@ -1,0 +1,174 @@
+"""Keeps a layer as one task, with a column wherever its partitions differ.
+
+In a *folded* layer `Each` takes the place of the partition's number: in the key, in the keys of
+inputs, and as an argument. So `{(name, at): Task((name, at), f, TaskRef((other, at)))}` is one
+task if `at` is a number, and a whole layer if it is an `Each`. The same code builds both.
+See journal/folded-layers.md.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from contextvars import ContextVar
+from itertools import repeat
+from typing import Any, NoReturn
+
+import numpy as np
+from dask.task_spec import Alias, Task, TaskRef
+from numpy.typing import NDArray
+
+Graph = dict[Any, Any]
+
+LEAST_FOLDED = 16  # tasks: fewer are made sooner than their columns
+
+_folding: ContextVar[tuple[Any, ...]] = ContextVar("folding", default=())
+
+
+class Each:
+    """A value for each task of a layer. It is data, and never a task or a reference.
+
+    It must be a direct argument, or an item of a key. Whatever would need one value raises.
+    """
+
+    __slots__ = ("values",)
+
+    def __init__(self, values: Sequence[Any] | NDArray[np.integer]) -> None:
+        is_array = isinstance(values, np.ndarray)  # whose items would be numpy's numbers
+        self.values: Any = np.ascontiguousarray(values, np.int64).data if is_array else values
+
+    def numbers(self) -> NDArray[np.int64]:
+        if type(span := self.values) is range:
+            return np.arange(span.start, span.stop, span.step)
+        return np.asarray(self.values, np.int64)
+
+    def __add__(self, other: int) -> Each:
+        return Each(self.numbers() + other)
+
+    def __floordiv__(self, other: int) -> Each:
+        return Each(self.numbers() // other)
+
+    def __mod__(self, other: int) -> Each:
+        return Each(self.numbers() % other)
+
+    def __eq__(self, other: object) -> bool:
+        """Two layers of one length number their tasks alike."""
+        is_range = type(other) is Each and type(self.values) is range
+        return self is other or (is_range and self.values == other.values)  # type: ignore[attr-defined]
+
+    def __hash__(self) -> int:
+        return hash(self.values) if type(self.values) is range else id(self)
+
+    def __repr__(self) -> str:
+        return f"Each({len(self.values)})"
+
+    def __bool__(self) -> NoReturn:
+        raise TypeError("a layer's column was used as one value")
+
+    def __reduce__(self) -> NoReturn:
+        raise TypeError("a layer's column is inside another object")
+
+
+@contextmanager
+def folding(*exprs: Any) -> Iterator[None]:
+    """The graphs of these very expressions may have folded layers, for the compiler alone."""
+    token = _folding.set(exprs)
+    try:
+        yield
+    finally:
+        _folding.reset(token)
+
+
+def folding_only(expr: Any) -> Any:
+    """For making its graph. One that is made on the way, for Dask's own use, is never folded."""
+    return folding(*(each for each in _folding.get() if each is expr))
+
+
+def folds(count: int) -> bool:
+    return count >= LEAST_FOLDED and bool(_folding.get())
+
+
+def each_of(count: int) -> Sequence[Any]:
+    """As `range(count)`, in a loop that builds a layer and never branches on the number."""
+    return [Each(range(count))] if folds(count) else range(count)
+
+
+def item(values: Sequence[Any], at: Any) -> Any:
+    """`values[at]`."""
+    if type(at) is not Each:
+        return values[at]
+    is_all = type(at.values) is range and at.values == range(len(values))
+    return Each(values if is_all else [values[each] for each in at.values])
+
+
+def is_folded(key: Any) -> bool:
+    return type(key) is tuple and Each in map(type, key)
+
+
+def length(key: Any) -> int:
+    """How many tasks it is the key of."""
+    parts = key if type(key) is tuple else ()
+    return next((len(each.values) for each in parts if type(each) is Each), 1)
+
+
+def keys_in(key: Any) -> Iterator[Any]:
+    if not is_folded(key):
+        return iter([key])
+    return zip(*(each.values if type(each) is Each else repeat(each) for each in key), strict=False)
+
+
+def keys_between(key: Any, rows: range) -> Any:
+    """The folded key of some of a layer's rows."""
+    span = slice(rows.start, rows.stop)
+    return tuple(Each(each.values[span]) if type(each) is Each else each for each in key)
+
+
+def key_at(key: Any, row: int) -> Any:
+    if not is_folded(key):
+        return key
+    return tuple([each.values[row] if type(each) is Each else each for each in key])
+
+
+def task_at(node: Any, row: int, value: Callable[[Any], Any] | None = None) -> Any:
+    """One task of a folded layer. `value` gives what to put in place of a column's."""
+    kind = type(node)
+    if kind is Each:
+        return node.values[row] if value is None else value(node)
+    if kind is TaskRef or kind is Alias:
+        return TaskRef(key_at(node.key if kind is TaskRef else node.target, row))
+    if not isinstance(node, Task):
+        return node
+    args = [task_at(each, row, value) for each in node.args]
+    kwargs = {name: task_at(each, row, value) for name, each in node.kwargs.items()}
+    return with_arguments(node, key_at(node.key, row), args, kwargs)
+
+
+def with_arguments(task: Task, key: Any, args: Sequence[Any], kwargs: dict[str, Any]) -> Task:
+    """A task of the same class and function."""
+    Task.__init__(made := object.__new__(type(task)), key, task.func, *args, **kwargs)
+    return made
+
+
+def take_layers(graph: Graph) -> Graph:
+    """Removes the folded layers, and returns them."""
+    return {key: graph.pop(key) for key in list(filter(is_folded, graph))}
+
+
+def unfolded(graph: Graph, layers: Graph) -> Graph:
+    """With a task for each row. Where both have a key, `graph` has the last word."""
+    made: Graph = {}
+    for key, task in layers.items():
+        made.update((each, task_at(task, row)) for row, each in enumerate(keys_in(key)))
+    for key, node in graph.items():
+        made[key] = _spread(node) if isinstance(node, Task) else node
+    return made
+
+
+def _spread(task: Task) -> Task:
+    """An exchange's meeting may name all of a layer's rows in one argument."""
+    if not any(map(is_folded, task.dependencies)):
+        return task
+    args: list[Any] = []
+    for each in task.args:
+        args += map(TaskRef, keys_in(each.key)) if type(each) is TaskRef else [each]
+    return with_arguments(task, task.key, args, task.kwargs)

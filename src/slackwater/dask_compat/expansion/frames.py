@@ -1,0 +1,188 @@
+"""Folds the layers of those dataframe expressions whose classes are known to allow it.
+
+Most only pass a partition's number on to their inputs' keys, so their own `_task` is called once,
+with `Each`. A reader's task is made for one partition, and its part is replaced by all parts.
+Any other class keeps Dask's own layer.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
+from operator import getitem, itemgetter
+from typing import Any, TypeVar
+
+from dask.task_spec import Task, TaskRef
+
+from slackwater.dask_compat.expansion.folded import (
+    Each,
+    Graph,
+    folds,
+    is_folded,
+    item,
+    with_arguments,
+)
+from slackwater.dask_compat.expansion.templates import Template, blank
+from slackwater.dask_compat.private import Expr, execute_subgraph
+
+Rule = Callable[[Any, Any, Each], Task]  # given an expression, its folded key, and that key's rows
+Function = TypeVar("Function")
+
+_IMMUTABLE = frozenset({str, bytes, int, float, bool, type(None)})
+
+
+class Irregular(Exception):
+    """Its partitions' tasks are not known to be alike."""
+
+
+def uniform(function: Function) -> Function:
+    """Marks a `_task` of ours that can be given `Each` for a partition's number."""
+    vars(function)["is_uniform"] = True
+    return function
+
+
+def task_of(expr: Any, at: Any) -> Any:
+    """Of one partition, or of `Each`. Raises Irregular."""
+    key, method = (expr._name, at), expr._task
+    if type(at) is not Each or getattr(method, "is_uniform", False):
+        return method(key, at)
+    return _rule_for(method, _RULES)(expr, key, at)
+
+
+def by_partition(count: int, tasks: Callable[[Any], Iterable[Any]]) -> Graph:
+    """All that `tasks(at)` gives, for `Each` or, if that raises Irregular, for every number."""
+    if folds(count):
+        with suppress(Irregular):
+            return {task.key: task for task in tasks(Each(range(count)))}
+    return {task.key: task for at in range(count) for task in tasks(at)}
+
+
+def layer_of(expr: Any) -> Graph:
+    is_by_task = getattr(expr._layer, "__func__", None) is Expr._layer
+    if is_by_task and folds(getattr(expr, "npartitions", 0)):
+        with suppress(Irregular):
+            return {(task := task_of(expr, Each(range(expr.npartitions)))).key: task}
+    return expr._layer()  # type: ignore[no-any-return]
+
+
+def fused(tasks: Iterable[Any], key: Any) -> Any:
+    """As `Task.fuse`. A folded layer's steps are a template, which takes their columns."""
+    task: Any = Task.fuse(*tasks, key=key)
+    if not (is_folded(key) and task.func is execute_subgraph):
+        return task
+    columns: dict[Any, Each] = {}
+
+    def with_blanks(node: Any) -> Any:
+        if type(node) is Each:
+            columns[(reference := blank(len(columns))).key] = node
+            return reference
+        if not isinstance(node, Task):
+            return node
+        kwargs = {name: with_blanks(each) for name, each in node.kwargs.items()}
+        return with_arguments(node, node.key, list(map(with_blanks, node.args)), kwargs)
+
+    steps, output, inputs = task.args[:3]
+    steps = {name: with_blanks(each) for name, each in steps.items()}
+    inputs = sorted(inputs, key=str)
+    template = Template(steps, output, (*inputs, *columns))
+    return Task(key, template, *map(TaskRef, inputs), *columns.values())
+
+
+def _rule_for(method: Any, rules: dict[str, Rule]) -> Rule:
+    module, name = getattr(method, "__module__", ""), getattr(method, "__qualname__", "")
+    if not module.startswith("dask.dataframe.") or name not in rules:
+        raise Irregular
+    return rules[name]
+
+
+def _passes_on(expr: Any, key: Any, at: Each) -> Task:
+    _rule_for(expr._blockwise_arg, {"Blockwise._blockwise_arg": _passes_on})
+    return expr._task(key, at)  # type: ignore[no-any-return]
+
+
+def _maps(expr: Any, key: Any, at: Each) -> Task:
+    if expr._has_partition_info:
+        raise Irregular
+    return _passes_on(expr, key, at)
+
+
+def _fuses(expr: Any, key: Any, at: Each) -> Task:
+    members = (task_of(each, at if each.npartitions > 1 else 0) for each in expr.exprs)
+    return fused(members, key)  # type: ignore[no-any-return]
+
+
+def _writes_parquet(expr: Any, key: Any, at: Each) -> Task:
+    if expr.name_function:
+        raise Irregular
+    task = expr._task(key, at)
+    return Task(key, task.func, task.args[0], Each(list(zip(at.values))))
+
+
+def _is_filtered(expr: Any, key: Any, at: Each) -> Task:
+    return _rule_for(expr._filtered_task, _READERS)(expr, key, item(expr._partitions, at))
+
+
+def _reads_parquet(expr: Any, key: Any, at: Each) -> Task:
+    task = Task(key, expr._io_func, item(expr._plan["parts"], at))
+    return Task(key, getitem, task, expr.columns[0]) if expr._series else task
+
+
+def _reads_files(expr: Any, key: Any, at: Each) -> Task:
+    """Each partition has the files of one bucket."""
+    from dask.dataframe.dispatch import concat
+
+    from slackwater.dask_compat.reading.parquet import read_each
+
+    read = expr.operand("_expr")
+    if _rule_for(read._filtered_task, _READERS) is not _reads_parquet:
+        raise Irregular
+    parts = read._plan["parts"]
+    buckets = [[parts[each] for each in bucket] for bucket in expr._fusion_buckets]
+    frames = Task(None, read_each, read._io_func, item(buckets, at))
+    if read._series:
+        frames = Task(None, list, Task(None, map, itemgetter(read.columns[0]), frames))
+    return Task(key, concat, frames)
+
+
+def _maps_values(expr: Any, key: Any, at: Each) -> Task:
+    """A value that can change might share a part with another argument, so it has its own task."""
+    if not all(_are_immutable(each) for each in expr.iterables):
+        raise Irregular
+    columns = [item(each, at) for each in expr.iterables]
+    return Task(key, expr.apply_func, *columns, *expr.args, **expr.apply_kwargs)
+
+
+def _maps_projected(expr: Any, key: Any, at: Each) -> Task:
+    task = _maps_values(expr, key, at)
+    return Task(key, getitem, task, expr.columns[0]) if expr._series else task
+
+
+def _are_immutable(values: Sequence[Any]) -> bool:
+    if type(values) not in (list, tuple, range):
+        return False
+    if (kinds := set(map(type, values))) == {tuple}:
+        kinds = {type(each) for row in values for each in row}
+    return kinds <= _IMMUTABLE
+
+
+def _checks_delayed(expr: Any, key: Any, at: Each) -> Task:
+    if not expr.verify_meta:
+        raise Irregular
+    return expr._filtered_task(key, at)  # type: ignore[no-any-return]
+
+
+_PASSING = "Blockwise Apply Index BlockwiseHead BlockwiseTail BlockwiseMerge GroupByUDFBlockwise"
+_RULES: dict[str, Rule] = {
+    **{f"{name}._task": _passes_on for name in _PASSING.split()},
+    "MapPartitions._task": _maps,
+    "Fused._task": _fuses,
+    "FusedIO._task": _reads_files,
+    "PartitionsFiltered._task": _is_filtered,
+    "ToParquetData._task": _writes_parquet,
+}
+_READERS: dict[str, Rule] = {
+    "ReadParquetFSSpec._filtered_task": _reads_parquet,
+    "FromMap._filtered_task": _maps_values,
+    "FromMapProjectable._filtered_task": _maps_projected,
+    "FromDelayed._filtered_task": _checks_delayed,
+}

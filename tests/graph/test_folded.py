@@ -1,0 +1,175 @@
+"""A folded layer gives the tasks that its partitions would have had one by one."""
+
+import copy
+import os
+import pickle
+import random
+from collections import Counter
+
+import dask
+import dask.dataframe as dd
+import numpy as np
+import pandas as pd
+import pytest
+from dask.task_spec import Task, TaskRef
+
+from slackwater import program
+from slackwater.dask_compat.collections import plan
+from slackwater.dask_compat.exchanges import declaring
+from slackwater.dask_compat.expansion import folded
+from slackwater.dask_compat.expansion.folded import Each
+from slackwater.graph import DASK_CONFIG, compile_graph, exchanges, grids
+from slackwater.graph.batch import MissingKey
+from slackwater.graph.encoding import Encoder
+from slackwater.graph.topology import Topology
+from slackwater.graph.updates import LISTED_AFTER
+
+FILES = 7
+
+
+@pytest.fixture(autouse=True)
+def settings(monkeypatch):
+    monkeypatch.setattr(folded, "LEAST_FOLDED", 2)
+    with dask.config.set(DASK_CONFIG), declaring():
+        yield
+
+
+def part(number):
+    rng, rows = np.random.default_rng(number), (0, 5, 9)[number % 3]
+    columns = {"k": rng.integers(0, 6, rows), "x": rng.random(rows), "y": rng.integers(0, 9, rows)}
+    frame = pd.DataFrame(columns | {"z": 1.0}, np.arange(rows) + 10 * number)
+    return frame.assign(x=frame.x.where(frame.y > 1))
+
+
+@pytest.fixture(scope="module")
+def files(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("files")
+    for number in range(FILES):
+        part(number + 1).to_parquet(folder / f"part.{number}.parquet")
+    return folder
+
+
+SOURCES = [
+    lambda files: dd.read_parquet(files),
+    lambda files: dd.from_map(part, range(1, FILES)),
+    lambda files: dd.from_pandas(pd.concat(map(part, range(9))), npartitions=4),
+    lambda files: dd.from_delayed([dask.delayed(part, pure=True)(n) for n in range(5)], part(0)),
+]
+SMALL = pd.DataFrame({"k": range(5), "w": range(5)})
+STEPS = [
+    lambda rows, other: rows[rows.y > 2],
+    lambda rows, other: rows.assign(x=rows.x * rows.y + rows.x.max()),
+    lambda rows, other: rows[["k", "x", "y"]],
+    lambda rows, other: rows[rows.k.isin([1, 2, 3])],
+    lambda rows, other: rows.map_partitions(lambda each, by: each.assign(y=each.y * by[0]), [3]),
+    lambda rows, other: rows.merge(dd.from_pandas(SMALL, npartitions=1), on="k").drop(columns="w"),
+    lambda rows, other: rows.merge(other[["k"]].drop_duplicates(), on="k", broadcast=False),
+    lambda rows, other: rows.merge(other[["y"]], on="y", how="left", broadcast=False),
+    lambda rows, other: rows.shuffle("k", npartitions=5, max_branch=3),
+    lambda rows, other: rows.groupby("k").sum(split_out=3).reset_index(),
+    lambda rows, other: rows.repartition(npartitions=3),
+    lambda rows, other: rows.partitions[::2],
+    lambda rows, other: dd.concat([rows, rows]),
+    lambda rows, other: rows.assign(y=rows.y.cumsum()),
+    lambda rows, other: rows.optimize(),
+]
+
+
+def compiled(machine, *collections, persist=False):
+    planned = plan(list(collections), optimize_graph=True, persist=persist)
+    return compile_graph(planned.graph, planned.keys, machine.reserve, survey=lambda: (4, 2))
+
+
+def outline(machine):
+    """Each task's steps and options, whatever its place in the order."""
+    tasks = [task for task in machine.tasks if task.steps]
+    return Counter(
+        (each.name, each.steps, len(each.sections), repr(each.options)) for each in tasks
+    )
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_a_random_job_has_the_same_tasks_and_answer(seed, machine, files, monkeypatch):
+    rng, unfolded = random.Random(seed), copy.deepcopy(machine)
+    if seed % 2:
+        monkeypatch.setattr(exchanges, "grid_for", lambda _, outputs, __: grids.Grid(2, 2, 2))
+    rows, other = (rng.choice(SOURCES)(files) for _ in range(2))
+    for step in rng.choices(STEPS, k=rng.randint(1, 4)):
+        rows = step(rows, other)
+    (answer,) = machine.run(compiled(machine, rows).batches()).values()
+    monkeypatch.setattr(folded, "LEAST_FOLDED", 1 << 30)
+    (expected,) = unfolded.run(compiled(unfolded, rows).batches()).values()
+    pd.testing.assert_frame_equal(answer, expected, check_exact=True)
+    assert outline(machine) == outline(unfolded)
+
+
+def joined(count, folder):
+    left, right = (dd.from_map(part, range(n), meta=part(0)) for n in (count, count // 2))
+    rows = left[left.y > 2].merge(right[["k"]], on="k", broadcast=False)
+    return rows.assign(x=rows.x + 1).to_parquet(folder, compute=False)
+
+
+def test_a_wider_job_makes_no_more_steps_one_by_one(machine, tmp_path, monkeypatch):
+    steps, usual = [], Encoder.step
+    monkeypatch.setattr(Encoder, "step", lambda *given: steps.append(1) or usual(*given))
+    counts = []
+    for count in (100, 800):
+        batches = list(compiled(machine, joined(count, tmp_path)).batches())
+        assert sum(len(batch.tasks) for batch in batches) > 2 * count
+        counts.append(len(steps))
+        steps.clear()
+    assert max(counts) < 60
+
+
+def test_a_long_program_is_one_template_and_a_row(machine, files):
+    rows = dd.read_parquet(files).map_partitions(len)
+    machine.run(compiled(machine, rows, persist=True).batches())
+    *_, before, last = machine.tasks
+    (template, *row), (same, *_) = (pickle.loads(each.payload) for each in (last, before))
+    assert template == same and {"piece": (f"{files}/part.6.parquet", None, None)} in row
+    assert program.load(last.payload)[0].name.endswith(", 6)")
+
+
+def test_a_frame_that_a_delayed_call_also_holds_runs_once(machine):
+    rows = dd.from_map(lambda _: pd.Series([random.random()]), range(4), meta=pd.Series([0.0]))
+    again = dd.from_delayed(rows.to_delayed(optimize_graph=False), meta=rows._meta)
+    (answer,) = machine.run(compiled(machine, dd.concat([rows, again])).batches()).values()
+    assert len(answer) == 8 and answer.nunique() == 4
+
+
+@pytest.mark.parametrize("way", ["same", "linked folder", "linked files", "elsewhere"])
+@pytest.mark.parametrize("projects", [False, True])
+def test_writers_of_what_is_read_run_once(way, projects, machine, tmp_path):
+    (source := tmp_path / "source").mkdir()
+    (target := tmp_path / "target").mkdir()
+    names = [f"part.{number}.parquet" for number in range(2 * LISTED_AFTER)]
+    part(1).to_parquet(source / names[0])
+    for name in names[1:]:
+        os.link(source / names[0], source / name)
+    if way == "linked files":
+        for name in names:
+            (target / name).symlink_to(source / name)
+        source, target = target, source
+    elif way == "linked folder":
+        (target := tmp_path / "link").symlink_to(source)
+    rows = dd.read_parquet(source)[["k"] if projects else ["k", "x", "y", "z"]]
+    write = rows.to_parquet(source if way == "same" else target, compute=False)
+    tasks = [task for batch in compiled(machine, write).batches() for task in batch.tasks]
+    writers = [task.options for task in tasks if task.name.startswith("('toparquetdata")]
+    assert len(writers) >= 32 and all(each.writes for each in writers)
+    assert {each.once for each in writers} == {way != "elsewhere"}
+
+
+def layer(name, count, source=None):
+    at = Each(range(count))
+    return {(name, at): Task((name, at), abs, TaskRef((source, at)) if source else at)}
+
+
+def test_a_row_that_lacks_its_input_is_named():
+    with pytest.raises(MissingKey, match=r"no key \('a', 3\), which \('b', 3\) needs"):
+        Topology({}, [("b", 3)], {}, layer("a", 3) | layer("b", 4, "a"))
+
+
+def test_only_the_rows_that_are_needed_are_live():
+    topology = Topology({}, [("b", 2)], {}, layer("a", 3) | layer("b", 4, "a"))
+    assert [topology.key(each) for each in np.flatnonzero(topology.live)] == [("a", 2), ("b", 2)]
