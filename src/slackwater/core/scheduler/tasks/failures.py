@@ -71,11 +71,15 @@ def _may_run_again(task: Task, failure: Failure) -> bool:
     return not (task.result.literal or ((task.is_once or task.in_gang) and task.made))
 
 
-def _without_broken_gangs(cluster: Cluster, tasks: list[Task]) -> list[Task]:
-    """Ranks are retried only all together, and only if none has begun."""
-    gangs = {t: t.options.gang for t in tasks if t.options and t.options.gang}
+def _without_broken_gangs(cluster: Cluster, tasks: list[Task], spared: list[Task]) -> list[Task]:
+    """Ranks are retried only all together, and only if none has begun.
+
+    Those that a restart has `spared` the failure of the others go with them.
+    """
+    gangs = {t: t.options.gang for t in tasks + spared if t.options and t.options.gang}
     unbegun = Counter(gang for task, gang in gangs.items() if task.key not in cluster.begun)
-    return [t for t in tasks if t not in gangs or unbegun[gangs[t]] == gangs[t][1]]
+    whole = {gang for gang in map(gangs.get, tasks) if gang and unbegun[gang] == gang[1]}
+    return [t for t in tasks + spared if t not in gangs or gangs[t] in whole]
 
 
 class Failures:
@@ -219,7 +223,7 @@ class Failures:
         """
         spend = self._states.chores.spend
         stack, failed = [result.task for result in results if not result.ready], []
-        missing: list[Task] = []
+        missing, spared = list[Task](), list[Task]()
         seen = KeyMap[Task]()
         while stack:
             if (task := stack.pop()).key in seen:
@@ -228,6 +232,7 @@ class Failures:
             seen[task.key] = task
             failed += [task] * (task.failure is not None)
             missing += [task] * (task.state == MISSING)
+            spared += [task] * (task.in_gang and task.failure is None and not task.made)
             # Through idle tasks too: one that outlived its job's failure may have failed since.
             stack += (dep.task for dep in task.deps if not dep.ready)
         # Inputs first, so that what inherited a failure is cleared with its cause.
@@ -242,12 +247,12 @@ class Failures:
             elif _may_run_again(task, failure) and may_retry(asker, task):
                 going[task.key] = causes[task] = failure
         retried = [t for t, its in causes.items() if t.failure is its and t.state != FORGOTTEN]
-        retried = _without_broken_gangs(self._cluster, retried)
-        for task in retried:
+        retried = _without_broken_gangs(self._cluster, retried, spared)
+        for task in filter(causes.__contains__, retried):
             self._facts.record(task.result, Fact.CLEARED, 1)
             self._revive(task, idle)
         cleared(retried)
-        for task in retried:
+        for task in filter(causes.__contains__, retried):
             yield from self.clear_dependents(task, causes[task], idle)
         for task in missing:  # whose failure only waits in case the original returns
             yield from spend(1)
