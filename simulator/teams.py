@@ -148,6 +148,7 @@ class Script(Deed):
         adopt = steps.Adopt(task.key, 1, restarts=self._restarts)
         if (answer := (yield from client.ask("script", step=adopt))).error:
             raise Violation(f"{task} was not adopted: {answer.error}")
+        client.told.adopted.add(task.key)
         client.release([task])
         self.world.add_member(self.team, lambda it: self._follow(it, answer.value["job"]))
 

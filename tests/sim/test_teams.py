@@ -46,11 +46,10 @@ def late_adoption(monkeypatch):
     monkeypatch.setattr(Client, "ask", adopt_late)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=Violation, reason="journal/bugs/history-calls-a-failed-job-finished.md"
-)
-def test_a_job_that_was_told_of_an_error_has_failed_in_the_history(late_adoption):
-    run(12)
+def test_a_scripts_task_that_fails_before_its_adoption_is_run_again(late_adoption):
+    world = run(12)
+    failed = {key for each in world.clients for key in each.told.failed & each.told.adopted}
+    assert failed and all(script.runs and script.told for script in world.scripts)
 
 
 @pytest.mark.usefixtures("late_adoption")
