@@ -23,6 +23,8 @@ PAUSE_SECONDS = 0.1  # between small jobs beside the large one
 
 
 class Connecting(WorkerPlugin):
+    scope = "worker"
+
     def setup(self, worker: object) -> None:
         time.sleep(0.5)
 

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The kernel gives no count of the bytes sent on a Unix socket, so an open one counted as used.
 - **Fix:** The gate notes the calls that send, on any socket. The kernel's count is no longer read.
 - **Cost:** What is sent through C's `stdio` is not seen.
-- **Test:** `test_an_idle_unix_socket_needs_no_scope` in `tests/cluster/test_teardown_servers.py`
+- **Test:** `tests/cluster/test_teardown_servers.py::test_with_no_scope_a_server_hears_of_all_rows_at_once`, since a plugin with no scope now has [one teardown](../set-up-scopes.md)

@@ -10,4 +10,4 @@ Status: fixed
   HTTP libraries whose requests are read name their own connections.
 - **Options that lost:** Counting by address would raise for ordinary uploads, since S3 has many addresses.
 - **Cost:** One call to the gate for each HTTP response.
-- **Test:** `tests/cluster/test_teardown_servers.py::test_an_upload_hides_no_other_host_with_the_same_port`
+- **Test:** `tests/cluster/test_teardown_servers.py::test_with_no_scope_a_server_hears_of_all_rows_at_once`, since a plugin with no scope now has [one teardown](../set-up-scopes.md)

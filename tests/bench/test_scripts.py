@@ -33,6 +33,7 @@ TINY = {
     "parts": ("squares --machines 1", "KEPT = 8 * BLOCK"),
     "placement": ("--seeds 1", "SCENARIOS = {'tiny': Scenario(_of(shapes.nightly, 8), 2)}"),
     "plot": ("", ""),
+    "plugin_scopes": ("--mib 1 --tasks 2", ""),
     "policies_cost": ("", "WORKERS, CYCLES = 8, 1"),
     "remote_reads": ("slackwater", "LATENCY, FILES, ROWS, WORKERS, SLOTS = 0, 2, 10, 1, 1"),
     "restart": ("--tasks 3000", ""),

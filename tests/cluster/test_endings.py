@@ -187,6 +187,7 @@ def test_processes_that_repeat_a_set_up_share_its_lock(tmp_path):
     def take():
         return get_worker().locks[0].acquire(False), get_worker().maker == os.getpid()
 
+    set_up.scope = "process"
     assert sorted(in_two_slots(set_up, take, tmp_path)) == [(False, True), (True, True)]
 
 

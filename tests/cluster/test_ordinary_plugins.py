@@ -150,6 +150,8 @@ def test_each_row_is_written_once(fleet, kind):
     client.register_plugin(kind(path))
     gather(client, ROWS[:3], ROWS[3:])
     client.unregister_worker_plugin("plugin")
+    if kind is AtExit:
+        fleet.stop("w0")
     assert sorted(path.read_text().split()) == ROWS
 
 
@@ -195,6 +197,8 @@ def test_a_metric_that_can_be_registered_only_once_is_inherited(fleet):
 
 
 class Saving(Plugin):
+    scope = "process"
+
     def setup(self, worker):
         self.rows = []
 
@@ -269,8 +273,7 @@ def test_it_replaces_the_folder_of_an_earlier_run_if_it_is_each_processs(fleet, 
     client, path = fleet.start(1), fleet.folder / "out" / "rows"
     path.parent.mkdir()
     (path.parent / "old").touch()
-    (plugin := Replacing(path)).scope = "process"
-    client.register_plugin(plugin)
+    client.register_plugin(Replacing(path))
     gather(client, ROWS)
     client.unregister_worker_plugin("plugin") if end == "unregister" else fleet.stop("w0")
     assert list(path.parent.iterdir()) == [path] and sorted(path.read_text().split()) == ROWS
@@ -360,7 +363,8 @@ def test_work_that_a_task_leaves_in_a_plugins_pool_is_finished_by_its_teardown(f
 
 
 @pytest.mark.parametrize("buffer", ["rows", "write_cache"])
-def test_each_process_spools_in_its_own_folder_and_saves_under_its_own_name(fleet, buffer):
+@pytest.mark.parametrize("scope", [None, "process"])
+def test_each_process_spools_in_its_own_folder_and_saves_under_its_own_name(fleet, buffer, scope):
     class Spooling(Plugin):
         def setup(self, worker):
             setattr(self, buffer, [])
@@ -378,6 +382,7 @@ def test_each_process_spools_in_its_own_folder_and_saves_under_its_own_name(flee
     client = fleet.start(1, slots=2)
     (upload := fleet.folder / "prefix.txt").write_text("+")
     client.upload_file(str(upload))
+    Spooling.scope = scope
     client.register_plugin(Spooling(fleet.folder))
     gather(client, ROWS[:3], ROWS[3:])
     assert client.submit(lambda: get_worker().name).result(60) == "w0"
@@ -399,8 +404,6 @@ def test_a_processs_folder_has_what_the_workers_set_up_left_in_its_own(fleet):
 
 def test_a_later_call_gives_every_processs_plugin_a_new_value_but_changes_none_in_place(fleet):
     class Rates(Saving):
-        scope = "process"
-
         def setup(self, worker):
             self.rows, self.rates = [], {"EUR": 1}
 
@@ -421,6 +424,8 @@ def test_a_native_librarys_file_is_written_by_each_process_under_its_name(fleet)
     import h5py
 
     class Dataset(Plugin):
+        scope = "process"
+
         def setup(self, worker):
             self.file = h5py.File(self.path / f"{worker.name}.h5", "w")
 

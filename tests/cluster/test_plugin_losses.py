@@ -177,8 +177,6 @@ def test_no_teardown_replaces_anothers_rows_through_arrow(fleet, way, batches):
 @pytest.mark.parametrize("existing", ["error", "overwrite_or_ignore", "delete_matching"])
 def test_teardowns_write_datasets_under_names_of_their_own(fleet, existing):
     class Uploading(Saving):
-        scope = "process" if existing == "delete_matching" else None
-
         def teardown(self, worker):
             os.environ["AWS_REQUEST_CHECKSUM_CALCULATION"] = "when_required"  # sends no chunks
             from pyarrow import parquet, table

@@ -59,6 +59,7 @@ def test_each_process_has_its_own_helper_program(rig):
             ["cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE
         )
 
+    set_up.scope = "process"
     rig.client.register_worker_callbacks(set_up)
     assert len(set(in_both_slots(rig, lambda: get_worker().helper.pid))) == 2
 

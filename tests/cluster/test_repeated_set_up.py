@@ -175,6 +175,5 @@ def test_a_plugin_that_cannot_be_forked_is_not_repeated_against_its_scope(fleet)
                 file.write("once")
 
     client.register_plugin(Frame(), name="frame")
-    with pytest.raises(RuntimeError, match=r"plugin frame failed.*can't have scope = 'worker'"):
-        client.submit(int).result(60)
+    assert client.submit(lambda: get_worker().frame.sort("x")["x"][0]).result(60) == 1
     assert log.read_text() == "once"

@@ -135,7 +135,7 @@ def test_only_as_many_processes_repeat_a_set_up_as_fit():
         threading.Thread(target=lambda: time.sleep(600), daemon=True).start()
 
     with Rig(1, slots=8, cap=768 * MIB) as rig:
-        rig.client.register_plugin(Table(250, begin, scope=None))
+        rig.client.register_plugin(Table(250, begin, scope="process"))
         found = rig.client.gather(rig.client.map(look, range(60)))
         assert {value for value, _ in found} == {1} and len({pid for _, pid in found}) <= 2
         assert rig.total("tasks_restarted") == 0

@@ -105,7 +105,7 @@ def test_a_call_that_leaves_a_native_pool_is_repeated(rig):
 
 
 class Connecting(WorkerPlugin):
-    name = "db/main"
+    name, scope = "db/main", "process"
 
     def __init__(self, address):
         self.address = address

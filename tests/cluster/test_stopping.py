@@ -275,6 +275,8 @@ def test_a_superseded_run_is_killed_though_its_process_keeps_a_result(fleet):
 
 def test_a_cancelled_run_is_left_to_finish_for_its_plugins_sake(tmp_path):
     class Rows(WorkerPlugin):
+        scope = "process"
+
         def setup(self, worker):
             worker.rows = []
 

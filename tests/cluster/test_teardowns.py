@@ -30,7 +30,7 @@ class Rows(WorkerPlugin):
 
     name = "rows"
 
-    def __init__(self, folder, begin=None, end=None, scope=None):
+    def __init__(self, folder, begin=None, end=None, scope="process"):
         self.folder, self.begin, self.end, self.scope = folder, begin, end, scope
 
     def note(self, name, *words):
@@ -174,11 +174,11 @@ def test_a_task_fails_if_its_process_cannot_repeat_a_set_up_that_has_a_teardown(
 @pytest.mark.parametrize("begin", [in_local_directory, with_table])
 def test_a_plugin_gathers_rows_whatever_else_it_has(fleet, begin):
     client = fleet.start(1, cap="512MiB")
-    client.register_plugin(Rows(fleet.folder, begin))
+    client.register_plugin(Rows(fleet.folder, begin, scope=None))
     client.gather(client.map(add, "abc"))
     client.unregister_worker_plugin("rows")
     assert noted(fleet.folder, "rows") == list("abc")
-    assert len(noted(fleet.folder, "set-ups")) == (1 if begin is with_table else 2)
+    assert len(noted(fleet.folder, "set-ups")) == 1
 
 
 @pytest.mark.parametrize("unregisters", [False, True])

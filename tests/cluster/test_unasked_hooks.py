@@ -1,42 +1,59 @@
-"""The hooks that task processes run during a job undo none of its work."""
+"""No hook that a plugin has not asked for undoes any of a job's work."""
 
 import contextlib
 import importlib
 import logging
 import os
+import re
 import shutil
 import signal
 import sqlite3
 import subprocess
 import tempfile
+import threading
 import time
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
-from slackwater import TeardownError, WorkerPlugin, get_worker
-from tests.cluster.test_teardowns import Rows, add, replace, with_table
+from slackwater import WorkerPlugin, get_worker, wait
+from tests.cluster.test_teardowns import Rows, add, noted, with_table
 from tests.libraries.s3 import S3
 
 
 def run_and_replace(client, task):
-    replace(client, client.submit(lambda: (task(), os.getpid())[1], pure=False).result(60))
+    client.submit(task, pure=False).result(60)
+    client.run(int)
+
+
+class Late(WorkerPlugin):
+    def __init__(self, begin):
+        self.begin = begin
+
+    def setup(self, worker):
+        self.begin()
+
+
+def in_older_process(client, begin, meanwhile):
+    """A process that keeps a result has to run a later plugin's set-up for itself."""
+    wait(lock := client.submit(threading.Lock))
+    client.register_plugin(Late(begin))
+    meanwhile()
+    return client.submit(lambda it: it.locked(), lock).exception(60)
 
 
 @pytest.mark.parametrize("by_program", [False, True])
 def test_a_repeat_does_not_clear_the_output_folder(fleet, by_program):
-    def clear(*_):
+    def clear():
         subprocess.call(["rm", "-rf", out]) if by_program else shutil.rmtree(out, True)
         out.mkdir(exist_ok=True)
 
     (out := fleet.folder / "out").mkdir()
     (out / "old").touch()
-    client = fleet.start(1)
-    client.register_plugin(Rows(fleet.folder, clear))
-    for name in "ab":
-        run_and_replace(client, (out / name).touch)
-    assert sorted(os.listdir(out)) == ["a", "b"]
+    in_older_process(fleet.start(1), clear, (out / "a").touch)
+    assert os.listdir(out) == ["a"]
 
 
 def test_a_scratch_folder_lasts_until_the_last_teardown(fleet):
@@ -44,10 +61,10 @@ def test_a_scratch_folder_lasts_until_the_last_teardown(fleet):
         self.scratch = Path(tempfile.mkdtemp("", "scratch", fleet_folder))
 
     client, fleet_folder = fleet.start(1), fleet.folder
-    client.register_plugin(Rows(fleet.folder, make, lambda it, _: shutil.rmtree(it.scratch)))
+    client.register_plugin(Rows(fleet.folder, make, lambda it, _: shutil.rmtree(it.scratch), None))
     for _ in range(2):
         run_and_replace(client, lambda: (get_worker().plugins["rows"].scratch / "part").touch())
-    assert len(list(fleet.folder.glob("scratch*/part"))) == 2
+    assert len(list(fleet.folder.glob("scratch*/part"))) == 1
     client.unregister_worker_plugin("rows")
     assert not list(fleet.folder.glob("scratch*"))
 
@@ -63,21 +80,20 @@ def execute(tmp_path):
 
 
 def test_a_repeat_does_not_empty_a_table(fleet, execute):
-    client = fleet.start(1)
-    client.register_plugin(Rows(fleet.folder, lambda *_: execute("delete from rows")))
-    execute("insert into rows values(1)")
-    with pytest.raises(RuntimeError, match=r"may not delete rows or tables.*scope = 'worker'"):
-        client.submit(int).result(60)
+    clear, fill = (
+        partial(execute, it) for it in ("delete from rows", "insert into rows values(1)")
+    )
+    error = in_older_process(fleet.start(1), clear, fill)
+    assert re.search(r"may not\s+delete rows or tables.*scope = 'worker'", str(error))
     assert execute("select * from rows") == [(1,)]
 
 
 def test_only_the_last_teardown_empties_a_table(fleet, execute):
     client = fleet.start(1)
-    client.register_plugin(Rows(fleet.folder, end=lambda *_: execute("delete from rows")))
+    client.register_plugin(Rows(fleet.folder, None, lambda *_: execute("delete from rows"), None))
     run_and_replace(client, lambda: execute("insert into rows values(1)"))
     assert execute("select * from rows") == [(1,)]
-    with pytest.raises(TeardownError, match="may not delete rows or tables"):
-        client.unregister_worker_plugin("rows")
+    client.unregister_worker_plugin("rows")
     assert execute("select * from rows") == []
 
 
@@ -89,15 +105,7 @@ def test_the_parent_keeps_its_copy_of_a_large_plugin_if_it_has_room(fleet, cap):
     assert is_kept == (cap == "1GiB")
 
 
-IS_REPEATED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/repeat-runs-on-its-parents-state.md"
-)
-
-
-@pytest.mark.parametrize(
-    "begin",
-    [logging.warning, print, lambda _: time.time(), pytest.param(time.strftime, marks=IS_REPEATED)],
-)
+@pytest.mark.parametrize("begin", [logging.warning, print, lambda _: time.time(), time.strftime])
 def test_a_teardown_alone_repeats_no_set_up_and_undoes_no_later_one(fleet, begin):
     class Doubling(WorkerPlugin):
         def setup(self, worker):
@@ -130,20 +138,19 @@ def test_only_the_last_teardown_stops_a_server(fleet):
     with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as server:
         client.register_plugin(Collecting())
         client.run(lambda pid: setattr(get_worker().plugins["rows"], "server", pid), server.pid)
-        replace(client, client.submit(add, "a").result(60))
+        run_and_replace(client, lambda: add("a"))
         assert server.poll() is None
-        with pytest.raises(TeardownError, match="a program that others use"):
-            client.unregister_worker_plugin("rows")
+        client.unregister_worker_plugin("rows")
         assert server.wait(60) == -signal.SIGTERM
 
 
-def test_a_calls_rows_are_not_silently_saved_by_every_process(fleet):
+def test_a_calls_rows_are_saved_once(fleet):
     client = fleet.start(1)
-    client.register_plugin(Collecting())
+    client.register_plugin(Rows(fleet.folder, scope=None))
     client.run(add, "a")
     client.submit(add, "b").result(60)
-    with pytest.raises(TeardownError, match="those earlier rows"):
-        client.unregister_worker_plugin("rows")
+    client.unregister_worker_plugin("rows")
+    assert noted(fleet.folder, "rows") == ["a", "b"]
 
 
 def test_a_processs_name_finds_what_its_workers_would(fleet):
@@ -166,10 +173,9 @@ def test_teardowns_of_one_set_up_do_not_each_pass_a_shared_spool_on(fleet):
         shutil.copy(self.spool, self.folder / f"{worker.name}.saved")
 
     client = fleet.start(1, cap="512MiB")
-    client.register_plugin(Rows(fleet.folder, begin, end))
+    client.register_plugin(Rows(fleet.folder, begin, end, None))
     run_and_replace(client, lambda: get_worker().plugins["rows"].rows.append("a"))
-    with pytest.raises(TeardownError, match="saved twice"):
-        client.unregister_worker_plugin("rows")
+    client.unregister_worker_plugin("rows")
     assert [each.read_text() for each in fleet.folder.glob("*.saved")] == ["a"]
 
 
@@ -188,22 +194,19 @@ def test_teardowns_of_one_set_up_do_not_each_save_what_tasks_have_spooled(fleet,
     client, spool, saved = fleet.start(1), fleet.folder / "spool", fleet.folder / "saved"
     client.register_plugin(Spooling(), name="spooling")
     run_and_replace(client, lambda: is_spool and spool.write_text("a"))
-    loud = pytest.raises(TeardownError, match="saved twice")
-    with loud if is_spool else contextlib.nullcontext():
-        client.unregister_worker_plugin("spooling")
-    assert saved.read_text() == "a" if is_spool else "older" in saved.read_text()
+    client.unregister_worker_plugin("spooling")
+    assert saved.read_text() == ("a" if is_spool else "older")
 
 
 def test_a_repeat_deletes_no_object(fleet):
-    def clear(*_):
+    def clear():
         importlib.import_module("s3fs").S3FileSystem(**options).rm_file("bucket/out")
 
     with S3() as s3:
         client, options = fleet.start(1, cap="1GiB"), s3.options
         s3.objects["out"] = b"old"
-        client.register_plugin(Rows(fleet.folder, clear))
-        s3.objects["out"] = b"new"
-        assert "may not delete s3://bucket/out" in str(client.submit(int).exception(60))
+        error = in_older_process(client, clear, lambda: s3.objects.update(out=b"new"))
+        assert "may not delete s3://bucket/out" in str(error)
         assert s3.objects["out"] == b"new"
 
 
@@ -220,11 +223,6 @@ def test_a_hook_is_in_its_list_once(fleet):
     assert hooks == ["first", "plugin", "later"]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/teardown-of-a-copy-repeats-its-effects.md",
-)
 def test_a_plugin_that_tasks_only_read_is_torn_down_once(fleet):
     class Rates(WorkerPlugin):
         def setup(self, worker):

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import inspect
+import logging
 import os
 from collections.abc import Callable
 from typing import Any
@@ -40,6 +41,8 @@ from slackwater.task.setup import Callback
 ROLL_CALL_SECONDS = 2.0  # how often `run` checks that the workers it waits for are still there
 CLOSING_SECONDS = 3.0  # for which `close` waits to hear of lost teardowns
 ON_ERROR = ("raise", "return", "ignore")
+
+log = logging.getLogger(__name__)
 
 
 class SettingUp(Operations):
@@ -114,6 +117,8 @@ class SettingUp(Operations):
                 self._withdraw(name)
             raise
         self._registered |= {name}
+        for note in {each.pop("note", "") for each in outcomes.values()} - {""}:
+            log.warning(note)
         return outcomes
 
     def register_worker_plugin(self, plugin: Any, name: str | None = None) -> dict[str, Any]:

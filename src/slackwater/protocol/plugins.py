@@ -27,7 +27,7 @@ class PluginState(Message):
     version: int
     size: int = 0  # the memory that one set-up holds
     is_repeated: bool = False  # by each task process
-    is_owed: bool = False  # task processes have a teardown to run
+    is_owed: bool = False  # processes that run tasks have a teardown to run
     has_rows: bool = False  # and a task has been seen to add to what that names
     loss: str = ""  # why one did not
 

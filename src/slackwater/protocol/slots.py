@@ -64,6 +64,7 @@ class Context(Record):
     only_for: int = 0  # the session whose tasks alone it serves, if any: see SettingsChanged
     keeps_installed: bool = False  # it is everyone's base, and some users have their own tokens
     is_for_call: bool = False  # in a base; or else it is for plugins
+    is_home: bool = False  # it is a base, though this is for an ordinary task
 
 
 class Execute(Message):
@@ -159,6 +160,7 @@ class Prepared(Message):
     sizes: dict[str, int] = {}  # the memory that each new plugin holds
     repeated: list[str] = []  # as in Context, of those plugins
     once: list[str] = []
+    tied: list[str] = []  # all of its plugins whose tasks must run in this very process
     again: bytes = b""  # the call that was made, if another parent can make it harmlessly
     replaced: list[str] = []  # installed modules in whose place it has run an upload
 

@@ -21,7 +21,7 @@ from slackwater.system.imports import after_import
 from slackwater.task import worker as current_worker
 from slackwater.task.plugins import claims, scopes
 from slackwater.task.plugins.arrow_datasets import claim_datasets
-from slackwater.task.plugins.lifecycle import Plugins, attempt, current, errors
+from slackwater.task.plugins.lifecycle import Plugins, attempt, current, errors, notes
 from slackwater.task.process import (
     descriptors,
     file_systems,
@@ -67,6 +67,7 @@ class Callback:
 
     def __init__(self, function: Callable[..., Any], with_worker: bool) -> None:
         self._call = function, with_worker
+        self.scope = getattr(function, "scope", None)
 
     def setup(self, worker: Worker) -> None:
         call(*self._call)
@@ -119,7 +120,7 @@ class SetUp:
             for repeat in context.repeats[self._repeated :]:
                 self.code.reload()
                 attempt("client.run", partial(_repeat, repeat))
-        self._repeated = len(context.repeats)
+        self._repeated = max(self._repeated, len(context.repeats))
         for name, value in context.environment.items():
             if self._context.environment.get(name, False) == value:
                 continue
@@ -174,7 +175,8 @@ class SetUp:
             return outcome
         failure = outcome.failure
         advice = inherited_files.advice(failure.text)
-        if self._shares_connections and self.plugins.serves_tasks and _CLOSED.search(failure.text):
+        is_fork = self.plugins.serves_tasks and not self.plugins.is_home
+        if self._shares_connections and is_fork and _CLOSED.search(failure.text):
             advice = _RECONNECT
         elif self._context.repeated and _GONE.search(failure.text):
             advice = self.plugins.advice_on_missing()
@@ -188,6 +190,9 @@ class SetUp:
         """Comes before set-up in a parent."""
         global _has_called
         _has_called = False
+        if self.plugins.is_home:  # its forks must not share what tasks have opened
+            self.variables.lift()
+            self._connections |= descriptors.connections() - self.plugins.own_connections
         self.seeds.before_set_up()
         thread_ids.before_set_up()
         self._connected_before = descriptors.connections()
@@ -209,7 +214,8 @@ class SetUp:
         self._connections = (self._connections | of_plugins) & now | opened
         of_plugins.clear()
         self._shares_connections |= bool(opened) or self.plugins.shares_connections
-        if call and opened:
+        is_tied = bool(self.plugins.tied)  # so tasks will run in this process
+        if call and opened and not is_tied:
             _warn(
                 "left a connection or a pipe open, which task processes can't share: "
                 "they find it closed"
@@ -224,11 +230,11 @@ class SetUp:
         report.replaced = [each for each in self._hidden if call or each in sys.modules]
         forking.prepare_libraries()
         if pool := forking.foreign_pool():
-            report.is_forkable, report.repeat = False, call() if call else b""
+            report.is_forkable, report.repeat = False, call() if call and not is_tied else b""
             what = (
                 "each task process repeats it" if report.repeat else "tasks won't see what it did"
             )
-            if call:
+            if call and not is_tied:
                 _warn(f"started threads ({pool}) that can't be forked, so {what}")
         if call and report.has_called:  # a user's line may have begun meanwhile
             is_harmless = report.is_forkable and not had_effect and self._kept_to_itself()
@@ -273,7 +279,7 @@ def check_plugin(name: str) -> dict[str, str]:
     """Run by `register_plugin` on each worker."""
     if error := errors.get(current.get(name, "")):
         raise error
-    return {"status": "OK"}
+    return {"status": "OK", "note": notes.get(current.get(name, ""), "")}
 
 
 def wait_for_plugins() -> dict[str, str]:

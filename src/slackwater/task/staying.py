@@ -46,6 +46,7 @@ class _Kept(NamedTuple):
 
 
 kept: dict[int, _Kept] = {}  # by key, until the worker says Forget
+_inherited: list[_Kept] = []  # never finalised, as they are the parent's
 is_touched = False  # the running task has made or taken one, which may now refer to its inputs
 
 
@@ -89,6 +90,11 @@ def keep_referents(key: int) -> None:
     if worker.task is not None and worker.task.at_result:
         for reply in [tell(key) for tell in worker.task.at_result]:
             reply.result()
+
+
+def after_fork() -> None:
+    _inherited.extend(kept.values())
+    kept.clear()
 
 
 def forget(keys: Iterable[int]) -> None:

@@ -105,33 +105,17 @@ class ProcessWorker(Worker):
         return own
 
 
-class _AskedWorker(Worker):
-    def __getattribute__(self, name: str) -> Any:
-        if name in (*_IDENTIFYING, "local_directory"):
-            _asked.append(name)
-        return super().__getattribute__(name)
-
-
-@contextlib.contextmanager
-def noting_questions(worker: Worker) -> Iterator[list[str]]:
-    """What the block asks that a `ProcessWorker` would answer differently."""
-    _asked.clear()
-    worker.__class__ = _AskedWorker
-    try:
-        yield _asked
-    finally:
-        worker.__class__ = Worker
-
-
 class WorkerPlugin:
     """Set-up for every worker, present and future. Both methods are optional, and may be async."""
 
     name: str | None = None
     idempotent = False  # registering it again under its name then does nothing
-    scope: str | None = None  # "worker" runs both methods once a worker, "process" in each process
+    # "worker": tasks only read it. "process": each task process may run both methods. With neither,
+    # a teardown, a thread or a connection has each worker run one task at a time.
+    scope: str | None = None
 
     def setup(self, worker: Any) -> Any:
-        """Runs before the worker's next task. Every task process inherits or repeats it."""
+        """Runs before the worker's next task. Every task sees what it did."""
 
     def teardown(self, worker: Any) -> Any:
         """Runs as a plugin or a process ends. Unless `scope` is "worker", it sees tasks' rows."""
@@ -225,7 +209,6 @@ def blocked() -> Iterator[None]:
 
 
 _IDENTIFYING = "name", "id", "address", "worker_address"
-_asked: list[str] = []
 _WORTH_SHARING = ("slackwater.client", "distributed")  # every task that waits imports these
 folder = SimpleNamespace(path="")  # the local directory
 current: Worker | None = None  # set only in task processes

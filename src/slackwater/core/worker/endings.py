@@ -29,7 +29,7 @@ from slackwater.protocol.memory import Stage
 def may_run_again(slot: Process) -> bool:
     """Whether ending this process costs only the work of its task."""
     task = slot.task
-    return task is not None and not (task.run.once or task.run.sets_up or slot.kept)
+    return task is not None and not (task.run.once or task.run.sets_up or slot.is_irreplaceable)
 
 
 class Endings:
@@ -206,7 +206,7 @@ class Endings:
         slot.is_spent |= is_tainted
         if goes_on:
             self._slots.part(slot, slot.task)
-        elif is_tainted and not slot.kept:
+        elif is_tainted and not slot.is_irreplaceable:
             self._slots.end(slot)
         else:
             self._slots.vacate(slot)

@@ -44,7 +44,7 @@ class Lending:
         """Only one that could start again at no other cost lends."""
         if (task := slot.task) is None or task.run.group in self._barred:
             return
-        if not (task.run.once or task.run.sets_up or task.reasons or slot.kept):
+        if not (task.run.once or task.run.sets_up or task.reasons or slot.is_irreplaceable):
             self.is_on, self._away[slot] = True, (task, self._store.now)
 
     def back(self, slot: Process) -> None:

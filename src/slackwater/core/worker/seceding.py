@@ -17,11 +17,16 @@ from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
 from slackwater.core.worker.tasks import Tasks
 from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.plugins import plugin_name
 
 LEFT_BEHIND = 16 * MIB  # by earlier tasks in a waiting task's process: more is worth a restart
 PATIENCE_SECONDS = 3.0  # for which waiting tasks may keep memory from others
 RELIEF_SECONDS = 0.5  # for what one task gave up to reach the others
 OUSTING_SECONDS = 2 * MOST_WAIT_SECONDS  # within which a task is ousted, if any may be
+_TIED = (
+    "must run in the process that set up the plugin {}, where another task is waiting. Declare "
+    "that plugin's scope, so that tasks can have processes of their own"
+)
 
 
 class Seceding:
@@ -56,7 +61,7 @@ class Seceding:
         """Whether there is a lack of memory that only the end of waiting tasks could relieve."""
         slots, admission = self._slots, self._admission
         waiting = any(each.has_seceded or each.is_blocked for each in slots.all)
-        if self._locked_out() is not None:
+        if self._locked_out() is not None or self._kept_from_home():
             return True
         if not waiting or slots.tree.ending or self._store.leaving:
             return False
@@ -77,6 +82,22 @@ class Seceding:
                 return task
         return None
 
+    def _kept_from_home(self) -> list[tuple[Task, str]]:
+        """Likewise, each with the tied plugin that is the cause. Any may be what that waits for."""
+        setup, found = self._slots.setup, []
+        for home in self._slots.all:
+            if home.is_home and (home.has_seceded or home.is_blocked):
+                line = setup.lines[home.line]
+                is_long = self._store.now > home.started + PATIENCE_SECONDS
+                found += [
+                    (task, plugin_name(line.tied[0]))
+                    for task in self._slots.queue
+                    if (is_long or task.run.depth > _depth(home))
+                    and setup.present_line(task.run.user) is line
+                    and setup.goes_home(task.run, line)
+                ]
+        return found
+
     def _break_deadlock(self, stalled: bool) -> None:
         """By the gentlest means. Of the seceded tasks at one depth, the oldest always stays."""
         slots, queue = self._slots, self._slots.queue
@@ -84,6 +105,10 @@ class Seceding:
         if task := self._locked_out():
             reason = "takes a result that can't be pickled, from the process of a task that waits"
             return self._endings.end(task, Failure(Cause.NO_ROOM, reason))
+        if kept_out := self._kept_from_home():
+            for task, plugin in kept_out:
+                self._endings.end(task, Failure(Cause.NO_ROOM, _TIED.format(plugin)))
+            return
         depths = Counter(map(_depth, slots.seceded))
         hungry = [each.task for each in slots.all if each.task and each.waiting_since is not None]
         since = self._store.now - RELIEF_SECONDS

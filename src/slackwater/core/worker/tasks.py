@@ -228,7 +228,7 @@ class Tasks:
 
         It is left to finish only for a while, and only if killing it would lose or spoil something.
         """
-        keeps_results = any(self._store.has(each) and each.number for each in slot.kept)
+        keeps_results = slot.is_home or any(self._store.has(it) and it.number for it in slot.kept)
         seconds = PATIENT_SECONDS if keeps_results or task.is_deserted else BRIEF_SECONDS
         is_dear = keeps_results or task.run.sets_up or bool(slot.owes)
         if task.is_deserted and task.run.repeats:

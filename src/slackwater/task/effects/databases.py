@@ -52,7 +52,7 @@ class Databases:
     def _watch_sqlalchemy(self, sqlalchemy: Any) -> None:
         def before(connection: Any, _cursor: Any, statement: Any, *_: Any) -> None:
             dialect, url = connection.dialect.name, connection.engine.url
-            claims.note_statement(statement, has_server=dialect != "sqlite")
+            claims.note_statement(statement)
             tables = _lister(dialect, lambda: connection.connection.cursor())
             connection.info[__name__] = self._check(url, str(statement), dialect, tables)
 

@@ -33,7 +33,7 @@ from slackwater.task import worker
 from slackwater.task.effects import log_files
 from slackwater.task.effects.buckets import Buckets
 from slackwater.task.effects.databases import Databases
-from slackwater.task.plugins import claims, servers
+from slackwater.task.plugins import claims
 from slackwater.task.process import descriptors
 from slackwater.task.process.allowance import Allowance
 
@@ -71,7 +71,6 @@ class Effects:
         self._databases = Databases(self)
         listings.install()
         log_files.install()
-        servers.install()
         after_import(name := "fsspec.implementations.cache_metadata", self._watch_indexes, name)
         for module, names in _SENDERS.items():
             after_import(module, partial(self._watch, *names), needed_by=module)

@@ -1,8 +1,8 @@
 """Sets plugins and preloads up in one process, and tears them down.
 
-A base runs both, and its forks either inherit what it did or each run both again:
-docs/reference/plugins.md has the rule. Unless the plugin's scope is the worker, a fork
-whose tasks may have changed an inherited copy tears that down too, so that no row is missed.
+A base runs both hooks. Its forks inherit what it did, or each run both again if the plugin's scope
+is the process. A plugin with no scope that has more than a fork can inherit is *tied* to the base,
+which then runs the tasks itself, as Dask's worker does. See docs/reference/plugins.md.
 """
 
 from __future__ import annotations
@@ -14,23 +14,20 @@ import importlib.util
 import os
 import re
 import sys
-import time
 import traceback
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from pathlib import PurePath
 from typing import Any
-from uuid import UUID
 
 from slackwater.config.limits import MIB
 from slackwater.protocol.plugins import LARGE_SET_UP, PLUGIN_SUFFIX, Applied, plugin_name
 from slackwater.protocol.slots import OUTDATED_PLUGIN, TEARDOWN_SECONDS, Context, Prepared
 from slackwater.serialization import describe_exception, deserialize
 from slackwater.task.plugins import claims, patches, rows, scopes
-from slackwater.task.process import descriptors, inherited_files, removals, worker_locks
+from slackwater.task.process import descriptors, inherited_files, worker_locks
 from slackwater.task.process.loops import Loop
 from slackwater.task.process.stopping import time_limit
-from slackwater.task.worker import ProcessWorker, Worker, acting_as, noting_questions
+from slackwater.task.worker import ProcessWorker, Worker, acting_as
 
 _SCOPES = "worker", "process"
 _ADVICE = (
@@ -44,10 +41,10 @@ _OVERWRITES = (
     "to the file, or put worker.name or uuid4() in its name. If one "
     "teardown for each worker is enough, declare scope = 'worker'"
 )
-_MAY_OVERWRITE = (
-    "each task process has a teardown, and several have sent rows to a server or a database in a "
-    "way that could replace each other's, as under one key. If each only adds its rows, none is "
-    "lost. Make sure of that, as with worker.name in the key, and then declare scope = 'process'"
+_TIED = (
+    "The {} {} {} and no scope, so each worker runs one task at a time, in the process that set "
+    "it up. To use every slot, declare {}scope = 'worker' if tasks only read it, or 'process' if "
+    "each task process may set it up and tear it down"
 )
 _TOO_LATE = (
     "it is set up once for a worker, and this task must run in an older process, as with an input "
@@ -57,13 +54,10 @@ _CHANGED_LATER = (
     "later set-up has changed its `{}` in place, which a task process's own set-up would undo. "
     "Assign a new value instead"
 )
-_CARRIED = (
-    "tasks have added to a list that later set-up had added to, so each task process's teardown "
-    "has seen those earlier rows. Declare a scope, or give the plugin those rows in a task"
-)
 
 errors: dict[str, Exception] = {}  # of the plugins whose set-up failed, by source
 current: dict[str, str] = {}  # the source of the plugin that has each name
+notes: dict[str, str] = {}  # for the owners of tied plugins, by source
 
 _Attributes = dict[str, tuple[int, int | None]]  # each value's id, and its digest if it has one
 
@@ -76,10 +70,10 @@ class _Applied:
     teardown: Any = None  # that hook, unless set-up has failed
     scope: str = ""  # as declared
     is_repeated: bool = False  # by each task process
+    tie: str = ""  # why its tasks must run in the process that set it up
     is_own: bool = True  # this process is to tear it down
     size: int = 0
     has_rows: bool = False  # tasks may have added to it in this process
-    is_guarded: bool = False  # a task process runs it unasked, so it may delete nothing
     loop: Loop = field(default_factory=Loop)
     # What its set-up changed, so that a repeat undoes no later set-up's change.
     variables: dict[bytes, bytes] = field(default_factory=dict)
@@ -89,14 +83,7 @@ class _Applied:
     handlers: list[tuple[Any, Any]] = field(default_factory=list)  # of logging, that it added
     patched: patches.Patches = field(default_factory=patches.Patches)
     has_thread: bool = False
-    has_own_name: bool = False  # it has kept one that another process's set-up would not
-    carried: list[tuple[list[Any], int]] = field(default_factory=list)  # see `_CARRIED`
     is_set_up: bool = False
-    set_up_at: float = 0.0  # by the clock of files' times
-
-    def doubt(self) -> str:
-        """Why what its teardown tells a server may replace what another told it, or ""."""
-        return "" if self.scope else _MAY_OVERWRITE
 
 
 class Plugins:
@@ -105,6 +92,7 @@ class Plugins:
         self.opened: set[int] = set()  # connections
         self.shares_connections = False  # some are of a set-up that is not repeated
         self.serves_tasks = False  # or else this is a base, or may come to be
+        self.is_home = False  # it is a base that serves tasks
         self._folder, self._worker = folder, worker
         self._applied: dict[str, _Applied] = {}
         self._latest: list[_Applied] = []  # that the last `use` set up
@@ -119,13 +107,14 @@ class Plugins:
         self._taken: list[str] = []
 
     def use(self, context: Context, before_set_up: Callable[[], object]) -> None:
+        self.is_home = context.is_home
         self._adopt(context.owes)
         for source in [each for each in reversed(self._applied) if each not in context.plugins]:
             self._remove(source, tears_down=source not in context.broken)
         self._latest = []
         for source in context.plugins:
             applied = self._applied.get(source)
-            is_due = self.serves_tasks and applied and applied.is_repeated and not applied.is_own
+            is_due = self._is_fork and applied and applied.is_repeated and not applied.is_own
             if (is_due or not applied) and source not in context.once:
                 before_set_up()
                 self._apply(source, context)
@@ -144,18 +133,46 @@ class Plugins:
 
     def describe(self, report: Prepared) -> None:
         """Tears down at once what a base can't keep, as it is about to be replaced."""
+        for each in self._latest if not report.is_forkable else ():
+            if not each.is_repeated:
+                each.has_thread = True
+                self._tie(each, "has native threads that can't be forked")
         report.sizes = {each.source: each.size for each in self._latest}
         report.repeated = [each.source for each in self._latest if each.is_repeated]
-        report.once = [each.source for each in self._latest if each.scope == "worker"]
+        report.tied = self.tied
+        report.once = [each.source for each in self._latest if each.scope == "worker"] + report.tied
         # Every task process holds a copy of its own, and one more must not cost a slot.
         most = max(LARGE_SET_UP, self._worker.memory_limit // (2 * self._worker.nthreads + 2))
         is_wasted = any(each.is_repeated and each.size > most for each in self._latest)
-        if is_wasted or not report.is_forkable:
+        if (is_wasted or not report.is_forkable) and not report.tied:
             report.is_forkable, report.repeated, report.once = False, list(report.sizes), []
             for each in self._latest:
-                each.is_guarded = not each.scope  # a job may be under way on other workers
                 self._remove(each.source)
         self._latest = []
+
+    @property
+    def tied(self) -> list[str]:
+        """To this process."""
+        return [source for source, each in self._applied.items() if each.tie and each.is_own]
+
+    @property
+    def can_replay(self) -> bool:
+        """A replay needs a copy that it may spoil, and could wait for ever for a missing thread."""
+        tied = (each for each in self._applied.values() if each.tie)
+        return not (self.is_home or any(each.has_thread for each in tied))
+
+    @property
+    def _is_fork(self) -> bool:
+        return self.serves_tasks and not self.is_home
+
+    def _tie(self, applied: _Applied, why: str) -> None:
+        applied.tie, source = applied.tie or why, applied.source
+        if applied.tie and self._worker.nthreads > 1 and not applied.scope:
+            is_plugin = source.endswith(PLUGIN_SUFFIX)
+            kind, prefix = ("plugin", "") if is_plugin else ("preload", "dask_")
+            notes[source] = _TIED.format(kind, plugin_name(source), applied.tie, prefix)
+            if not is_plugin:  # so no client will say it
+                print(notes[source], file=sys.stderr, flush=True)
 
     def failure(self, sources: tuple[str, ...]) -> str:
         """What went wrong with the first of these that has failed, or ""."""
@@ -173,8 +190,9 @@ class Plugins:
         """Tries once more what a task needs, as its fault may have passed. Returns `failure`."""
         if not errors:
             return ""
-        for source in [it for it in context.needs if it in errors and it not in context.once]:
-            self._apply(source, context)
+        for source in filter(errors.__contains__, context.needs):
+            if source not in context.once or source in self.tied:
+                self._apply(source, context)
         self._watch()
         return self.failure(context.needs)
 
@@ -185,17 +203,13 @@ class Plugins:
     def look_for_rows(self) -> None:
         """After a task."""
         for applied in [each for each, it in self._watched.items() if it.may_have_changed()]:
-            # A large table can't be seen whole, and is seldom more than read.
-            if self._watched.pop(applied).sees_all or applied.is_own or not _is_large(applied):
-                self._gathering.append(applied.source)
-            if not applied.is_own:
-                applied.worker, applied.loop = self._process_worker(), Loop()
-                applied.is_own = applied.is_guarded = True
+            del self._watched[applied]
+            self._gathering.append(applied.source)
             applied.has_rows = True
 
     def advice_on_missing(self) -> str:
         """For a task that has not found a file, a table or a server."""
-        if names := ", ".join(map(plugin_name, self._told.owes)):
+        if self._is_fork and (names := ", ".join(map(plugin_name, self._told.owes))):
             return (
                 f"Each task process tears the plugin {names} down as it ends. If that removed "
                 "what this task wanted, give the plugin scope = 'worker'"
@@ -224,7 +238,7 @@ class Plugins:
         self._watched = {
             each: self._watched.get(each) or self._rows_of(each)
             for each in found
-            if not each.has_rows and (each.is_own or each.scope != "worker")
+            if each.is_own and not each.has_rows
         }
 
     def _rows_of(self, applied: _Applied) -> rows.Rows:
@@ -232,15 +246,6 @@ class Plugins:
             return [value for name, value in list(worker.items()) if name not in others]
 
         others = (worker := vars(self._worker)).keys() - applied.attributes.keys()
-        values, noted = (
-            worker | _own_attributes(applied),
-            applied.attributes | applied.own_attributes,
-        )
-        applied.carried = [
-            (value, len(value))
-            for name, (_, digest) in noted.items()
-            if type(value := values.get(name)) is list and value and rows.digest([value]) != digest
-        ]
         return rows.Rows(applied.plugin, applied.teardown, attributes)
 
     def _process_worker(self) -> Worker:
@@ -265,18 +270,17 @@ class Plugins:
         applied.handlers = added + (earlier.handlers if earlier else [])
         self.opened |= remains.connections
         applied.size, applied.has_thread = remains.size, remains.has_thread
-        if self.serves_tasks:
+        if self._is_fork:
             self._inherited += earlier, attributes
             applied.is_repeated = source in context.repeated and applied.scope != "worker"
             inherited_files.note_streams()
-        elif not error:
-            given = [value for name, value in worker.items() if value is not attributes.get(name)]
-            by_default = not applied.scope and (
-                remains.needs_repeats() or _collects(applied, given, remains.has_output)
-            )
-            applied.is_repeated = by_default or applied.scope == "process"
-            self.shares_connections |= bool(remains.connections) and not applied.is_repeated
-            self._latest.append(applied)
+        else:
+            if not applied.scope:
+                self._tie(applied, "has a teardown" if applied.teardown else remains.tie())
+            applied.is_repeated = applied.scope == "process" and not error
+            is_inherited = not (applied.is_repeated or applied.tie or error)
+            self.shares_connections |= bool(remains.connections) and is_inherited
+            self._latest += [] if error else [applied]
         self._note_files(are_shared=not applied.is_repeated)
         if earlier:
             for variable, value in earlier.variables.items():
@@ -325,49 +329,34 @@ class Plugins:
             prefix = "dask_"
         scope = getattr(plugin, prefix + "scope", "")
         applied.scope = scope if isinstance(scope, str) and scope in _SCOPES else ""
-        if applied.scope == "worker" and source in context.repeated:
-            raise RuntimeError(
-                "it starts native threads that can't be forked, so it can't have scope = 'worker'"
-            )
         teardown = getattr(plugin, prefix + "teardown", None)
         is_empty = getattr(teardown, "__qualname__", "") == "WorkerPlugin.teardown"
         applied.teardown = None if is_empty else teardown
         if hasattr(type(plugin), "__del__") or (earlier and earlier.teardown):
             applied.teardown = applied.teardown or _leave_to_python
-        later = self._later_changes(earlier) if earlier and self.serves_tasks else {}
+        later = self._later_changes(earlier) if earlier and self._is_fork else {}
         with contextlib.ExitStack() as stack:
-            if self.serves_tasks:
+            if self._is_fork:
                 if applied.teardown or applied.scope == "process":
                     applied.worker = self._process_worker()
                 stack.enter_context(inherited_files.sparing_others())
-                applied.is_guarded = not applied.scope
-            if applied.is_guarded:
-                stack.enter_context(claims.repeating(self._prefix(source)))
+                if not applied.scope:  # this process is older, or tries a failed set-up again
+                    stack.enter_context(claims.repeating(self._prefix(source)))
             if earlier:
                 stack.enter_context(patches.lifting(applied.patched))
-            elif applied.scope != "worker":
+            elif applied.scope == "process":
                 stack.enter_context(patches.noting(applied.patched))
-            known = {id(each): each for each in _state_of(applied)} if applied.teardown else {}
-            draws: list[object] = []
-            questions: list[str] = []
-            if applied.teardown and not (self.serves_tasks or applied.scope):
-                questions = stack.enter_context(noting_questions(self._worker))
-                draws = stack.enter_context(scopes.noting_draws())
             if set_up := getattr(plugin, prefix + "setup", None):
                 with acting_as(applied.worker), scopes.noting_exit_handlers() as handlers:
                     applied.loop.set_up(set_up(applied.worker))
                 applied.teardown = applied.teardown or (_leave_to_python if handlers else None)
-        if draws or questions:
-            answers = [""] if draws else [getattr(self._worker, each) for each in questions]
-            kept = (each for each in _state_of(applied) if id(each) not in known)
-            applied.has_own_name = any(_is_name(each, answers) for each in kept)
         _own_attributes(applied).update(later)
-        applied.is_set_up, applied.set_up_at = True, time.time()
+        applied.is_set_up = True
 
     def _note_files(self, are_shared: bool) -> None:
         """Those that are new in the worker's folder."""
         with contextlib.suppress(OSError):  # the disk was too full for it
-            found = set(() if self.serves_tasks else os.listdir(self._worker.local_directory))
+            found = set(() if self._is_fork else os.listdir(self._worker.local_directory))
             self._shared_files |= found - self._files_seen if are_shared else set()
             self._files_seen |= found
 
@@ -387,42 +376,30 @@ class Plugins:
 
     def _remove(self, source: str, tears_down: bool = True) -> None:
         def tear_down() -> None:
-            is_doubled = any(len(each) > length for each, length in applied.carried)
-            own, is_guarded = self.own_connections, applied.is_guarded
-            claiming = claims.claiming(prefix, applied.has_rows, applied.doubt, own, not is_guarded)
             limit = time_limit(TEARDOWN_SECONDS, f"its teardown took over {TEARDOWN_SECONDS:g} s")
-            sparing = removals.putting_off(put_off) if is_guarded else contextlib.nullcontext()
-            is_shared = not (applied.scope or applied.is_repeated)
-            kept_apart = claims.keeping_apart(not is_guarded, applied.set_up_at)
-            apart = kept_apart if is_shared else contextlib.nullcontext()
-            with limit, claiming, sparing, apart, acting_as(applied.worker):
+            claiming = claims.claiming(self._prefix(source), applied.has_rows)
+            checks = claiming if applied.is_repeated else contextlib.nullcontext()
+            with limit, checks, acting_as(applied.worker):
                 applied.loop.tear_down(applied.teardown(applied.worker))
             inherited_files.flush()
-            if is_doubled and is_shared:
-                raise claims.Unchecked(_CARRIED)
 
         applied = self._applied[source]
-        prefix = self._prefix(source)
-        put_off = f"{prefix}.removals"
         if not applied.is_own:
             self._inherited.append(applied)
         elif tears_down and applied.teardown and (error := attempt(plugin_name(source), tear_down)):
             why = f"its teardown raised {describe_exception(error)}"
             has_met_claim, has_removed = claims.met_a_claim()
-            if isinstance(error, claims.Unchecked):
-                self._failed[source] = str(error)
-            elif not has_met_claim:
+            if not (applied.is_repeated and has_met_claim):
                 self._failed[source] = why
             elif applied.has_rows or has_removed:
                 self._failed[source] = f"{why}. {_OVERWRITES}"
-        if applied.is_own and not (self.serves_tasks or applied.is_guarded):
-            removals.catch_up(put_off)
         if applied.is_own:
             attempt(plugin_name(source), applied.loop.close)
         self._note_files(are_shared=not applied.is_repeated)
         self._watched.pop(applied, None)
         del self._applied[source]
         errors.pop(source, None)
+        notes.pop(source, None)
         self._show(plugin_name(source))
 
     def _prefix(self, source: str) -> str:
@@ -436,37 +413,6 @@ class Plugins:
         for source, applied in self._applied.items():
             if source.endswith(PLUGIN_SUFFIX) and plugin_name(source) == name:
                 self._worker.plugins[name], current[name] = applied.plugin, source
-
-
-def _state_of(applied: _Applied) -> list[Any]:
-    """Without the worker's own name, which a set-up may keep as it is."""
-    own = vars(Worker())
-    added = (value for name, value in vars(applied.worker).items() if name not in own)
-    return rows.with_members([*_own_attributes(applied).values(), *added])
-
-
-def _is_name(value: Any, parts: list[str]) -> bool:
-    if issubclass(type(value), str | PurePath | UUID):
-        return any(each in str(value) for each in parts)
-    return type(value) is int and value == os.getpid()
-
-
-def _is_large(applied: _Applied) -> bool:
-    return applied.size > LARGE_SET_UP
-
-
-def _collects(applied: _Applied, given: list[Any], has_output: bool) -> bool:
-    """Whether it has left a native writer, or a buffer and names that processes should not share.
-
-    It has `given` the worker those values. Its teardown would see tasks' rows in any case.
-    """
-    if applied.teardown in (None, _leave_to_python) or _is_large(applied):
-        return applied.teardown is _leave_to_python
-    values = [*_own_attributes(applied).values(), *given]
-    has_writer = has_output and rows.digest(values) is None
-    return has_writer or (
-        applied.has_own_name and any(map(rows.is_buffer, rows.with_members(values)))
-    )
 
 
 def _leave_to_python(_: Worker) -> None:

@@ -1,6 +1,7 @@
 """Tells whether tasks have changed a plugin, and so may have given its teardown rows to save.
 
-Whatever can't be seen whole counts as changed.
+Whatever can't be seen whole counts as changed. No hook runs or is skipped for this: it only says
+whether a lost teardown, or one that meets another's file, is an error.
 """
 
 from __future__ import annotations
@@ -15,10 +16,9 @@ import re
 import sys
 import weakref
 from collections import deque
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Mapping
 from datetime import date, timedelta
 from decimal import Decimal
-from itertools import islice
 from types import (
     BuiltinFunctionType,
     CellType,
@@ -69,10 +69,6 @@ class Rows:
         self._module_count = 0
         self._first = self._digest()
 
-    @property
-    def sees_all(self) -> bool:
-        return self._first is not None
-
     def may_have_changed(self) -> bool:
         return self._first is None or self._digest() != self._first
 
@@ -84,22 +80,6 @@ class Rows:
         values = [value for space in spaces for value in _values(space)]
         handlers = [each() for each in logging._handlerList]  # type: ignore[attr-defined]
         return digest([*self._roots, *self._attributes(), *values, *handlers])
-
-
-def is_buffer(value: Any) -> bool:
-    """A place for tasks to fill."""
-    return issubclass(type(value), (dict, list, set, deque)) and not value
-
-
-def with_members(values: Iterable[Any]) -> list[Any]:
-    """Those of dicts and of the user's own objects."""
-    found = list(values)
-    for value in islice(found, MOST_OBJECTS):
-        if (kind := type(value)) is dict:
-            found += islice(value.values(), MOST_OBJECTS)
-        elif kind is SimpleNamespace or (is_users_own(value) and not callable(value)):
-            found += _values(getattr(value, "__dict__", {}))
-    return found
 
 
 def digest(roots: list[Any]) -> int | None:

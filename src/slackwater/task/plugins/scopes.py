@@ -6,28 +6,22 @@ import atexit
 import contextlib
 import importlib
 import os
-import random
 import sys
 import threading
-import time
 import traceback
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from datetime import datetime
 from pathlib import Path
-from types import FrameType
 from typing import Any
 
 from slackwater.protocol.plugins import LARGE_SET_UP
 from slackwater.system.linux import trim_heap
 from slackwater.task.process import descriptors, file_systems
 from slackwater.task.process.belongings import is_users_package
-from slackwater.task.process.imports import being_imported
 from slackwater.task.process.stacks import current_frames
 
 # Threads that only wait, or that their libraries start again in a fork.
 _IDLE = "threading", "concurrent.futures.thread", "tqdm._monitor"
-_VARYING = os.getpid, os.urandom, time.time, time.time_ns, time.strftime, datetime.now
 
 
 @dataclass(slots=True)
@@ -37,11 +31,12 @@ class Remains:
     size: int = 0  # without its imports, which a fork would not repeat
     connections: set[int] = field(default_factory=set)
     has_thread: bool = False  # whose work a fork would miss
-    has_output: bool = False  # a file that is open to write
 
-    def needs_repeats(self) -> bool:
-        """Whether a fork would find it broken. A large one is shared despite a connection."""
-        return self.has_thread or (bool(self.connections) and self.size <= LARGE_SET_UP)
+    def tie(self) -> str:
+        """What a fork would lack, or "". A large one is shared despite a connection."""
+        if self.has_thread:
+            return "has a thread"
+        return "has a connection" if self.connections and self.size <= LARGE_SET_UP else ""
 
 
 @contextlib.contextmanager
@@ -60,7 +55,6 @@ def watching() -> Iterator[Remains]:
             remains.size -= resident() - before
             importing.release()
 
-    files = descriptors.written().keys()
     trim_heap()
     remains.size, bootstrap._find_and_load = -resident(), load_uncounted
     try:
@@ -70,29 +64,7 @@ def watching() -> Iterator[Remains]:
         trim_heap()
         remains.size = max(remains.size + resident(), 0)
         remains.connections = descriptors.connections() - connections - file_systems.connections()
-        remains.has_output = bool(descriptors.written().keys() - files)
         remains.has_thread = any(map(_does_work, set(threading.enumerate()) - threads))
-
-
-@contextlib.contextmanager
-def noting_draws() -> Iterator[list[object]]:
-    """Whether the block takes its process's id, the time or a random number.
-
-    An import or a line of a log does not count.
-    """
-    draws, profile = list[object](), sys.getprofile()
-
-    def note(frame: FrameType, event: str, callee: Any) -> None:
-        if event == "c_call" and (callee in _VARYING or isinstance(callee.__self__, random.Random)):
-            is_idle = frame.f_globals.get("__name__") == "logging" or any(being_imported())
-            draws.extend(() if is_idle else [callee])
-            sys.setprofile(profile if draws else note)
-
-    sys.setprofile(note)
-    try:
-        yield draws
-    finally:
-        sys.setprofile(profile)
 
 
 @contextlib.contextmanager

@@ -52,6 +52,7 @@ class Allowance:
         """Waits for the worker's lease. Until `rest`, all is held still whenever that lapses."""
         if (is_tight := not 0 <= need < self.page.largest // 3) != self._is_tight:
             self._keep_heap(is_tight)
+        self.page.in_task = 1  # a parent that was still forking has rested since the worker said so
         _gate.slackwater_begin_task()
         if self.page.exposed:  # an earlier task has left many threads
             _gate.slackwater_settle()

@@ -3,17 +3,15 @@
 The user's program goes on, so on one machine its exit handlers would not have run yet. They run
 here for the rows that they save, and a removal takes place only as a part of that: by a handler
 that has started a program, or of what the ending has read or made, or makes again. Any other seems
-to succeed, so that its handler goes on. So it is for a teardown, unless its plugin has a scope.
+to succeed, so that its handler goes on.
 """
 
 from __future__ import annotations
 
 import contextlib
 import ctypes
-import json
 import os
 import sys
-from collections.abc import Iterator
 from pathlib import Path
 from types import FrameType
 from typing import Any
@@ -27,36 +25,6 @@ def spare_files() -> None:
     sparing = _Sparing(sys._getframe(1))
     sys.settrace(sparing.note_call)
     sys.addaudithook(sparing.hear)
-
-
-@contextlib.contextmanager
-def putting_off(notes: str) -> Iterator[None]:
-    """For a teardown. What it would have removed is added to that file, for `catch_up`."""
-    sparing = _Sparing(sys._getframe())
-    is_on = True
-    sys.addaudithook(lambda *event: sparing.hear(*event) if is_on else None)
-    try:
-        yield
-    finally:
-        is_on = False
-        with contextlib.suppress(OSError), open(notes, "a") as file:
-            file.write("".join(f"{json.dumps(_version(each))}\n" for each in sparing.spared))
-
-
-def catch_up(notes: str) -> None:
-    """After a plugin's last teardown. What has been written again since then stays."""
-    with contextlib.suppress(OSError, ValueError), open(notes) as file:
-        os.unlink(notes)
-        for version in sorted(map(json.loads, file), key=lambda each: each[0], reverse=True):
-            if version == _version(path := Path(version[0])):
-                _gate.remove(bytes(path))
-
-
-def _version(path: Path) -> list[object]:
-    with contextlib.suppress(OSError):
-        status = path.lstat()
-        return [str(path), status.st_ino, 0 if path.is_dir() else status.st_ctime_ns]
-    return [str(path)]
 
 
 class _Sparing:

@@ -8,6 +8,9 @@ needed no such step has neither.
 
 Plugins are given to the base one at a time, and to task processes only once the base has lived
 through them. So one that hangs or crashes does so in the base alone.
+
+A base that has a tied plugin is its line's *home*: it runs the tasks itself, one at a time. No fork
+can take its place, so if it dies, the line is set up afresh.
 """
 
 from __future__ import annotations
@@ -66,6 +69,7 @@ class Line:
         self.repeats: tuple[bytes, ...] = parent.repeats if parent else ()  # see Prepared
         self.environment: Environment = {}  # all that its own set-up has changed
         self.replaced: set[str] = set()  # see Prepared
+        self.tied: list[str] = []  # likewise
         self.callers: set[int] = set()  # the sessions whose calls the base has made
         self.again = b""  # of the call that the base is finishing: see Prepared
         self.calls_due: tuple[bytes, ...] = ()  # everyone's, that its base is to make too
@@ -75,6 +79,7 @@ class Line:
         self._common, self._tree, self._files = common, common.tree, common.files
         self._step: Import | Context | None = None  # that the base is taking
         self._is_following = False  # it is making those calls
+        self._former: Process | None = None  # its last home, which may be tearing down
         self._spoilt = False  # a fork of it would not work afterwards
         self._held_before = 0  # by the base, when that began
         self._giving: tuple[str, ...] = ()  # the plugins that are settled after that step
@@ -100,6 +105,11 @@ class Line:
     @property
     def is_busy(self) -> bool:
         return self._step is not None
+
+    @property
+    def is_unique(self) -> bool:
+        """Whether beginning again would not give what it has."""
+        return bool(self.callers or self.tied)
 
     @property
     def is_stale(self) -> bool:
@@ -141,7 +151,8 @@ class Line:
         plugins = self.plugins
         if not ((is_behind := plugins != self.settled or self._owes_calls) or self._lacks):
             return False
-        if self._step or self._common.store.now < self._rests_until:
+        is_resting = self._common.store.now < self._rests_until or self._former in self._tree.ending
+        if self._step or is_resting:
             return is_behind
         if self._awaits_teardowns(set(self.settled).difference(plugins)):
             return True
@@ -201,10 +212,11 @@ class Line:
         self._giving = self.settled
 
     def prepared(self, report: Prepared) -> None:
-        common, self._spoilt = self._common, not report.is_forkable
+        common, self._spoilt, self.tied = self._common, not report.is_forkable, report.tied
+        is_doomed = self._spoilt and not self.tied
         if report.has_called and self.base and self.base.task:
             common.bereft.discard(session := session_of(self.base.task.run.key))
-            self._calling = None if self._spoilt and not report.repeat else session
+            self._calling = None if is_doomed and not report.repeat else session
         self.again = report.again
         self.replaced.update(report.replaced)
         self.repeats += (report.repeat,) if report.repeat else ()
@@ -212,7 +224,7 @@ class Line:
         common.sizes.update(report.sizes)
         common.repeated.update(report.repeated)
         common.once.update(report.once)
-        common.apart.update(report.repeated if self._spoilt else ())
+        common.apart.update(report.repeated if is_doomed else ())
 
     def finished(self, base: Process) -> None:
         """The base is idle."""
@@ -230,9 +242,12 @@ class Line:
             self.settled = self._giving
         if self._calling is not None:
             self.callers.add(self._calling)
-        if self._spoilt:
+        if self.tied:
+            base.is_home, base.epoch, self._lacks = True, self.epoch, []
+        if self._spoilt and not self.tied:
             self.end(base)
-        elif self._step:
+        elif self._step and not self._spoilt:
+            base.is_home = bool(self.tied)
             if self.template is not None:
                 freed = min(max(base.peak, self._held_before) - base.held, self._held_before)
                 self._tree.charge_for_freed(self.template, max(freed, 0))
@@ -249,12 +264,15 @@ class Line:
         else:
             if isinstance(self._step, Context):
                 self._blame(process)
-            owes, process.owes = process.owes, []
-            self._tree.end(process)
-            # If it never came up, another would fail to start in the same way.
-            self.base = self._fork(self.template) if self.template and process.was_up else None
-            if self.base:
-                self.base.owes = owes
+            if process.is_home or self.tied:
+                self._begin_afresh()
+            else:
+                owes, process.owes = process.owes, []
+                self._end(process)
+                # If it never came up, another would fail to start in the same way.
+                self.base = self._fork(self.template) if self.template and process.was_up else None
+                if self.base:
+                    self.base.owes = owes
             self._step, self._spoilt, self._lacks, self._calling = None, False, [], None
         if not (self.base or self.template):
             if not self.repeats:
@@ -263,6 +281,18 @@ class Line:
             # A new base sets them up again, as task processes would each have to.
             self._awaited.update(self.settled)
             self.settled = tuple(filter(self._common.apart.__contains__, self.settled))
+
+    def _begin_afresh(self) -> None:
+        self._common.bereft |= self.callers
+        self._former, self.callers, self.tied = self.base, set(), []
+        self._shared = set(self.parent._shared if self.parent else ())
+        self.close()
+
+    def _end(self, process: Process) -> None:
+        store = self._common.store
+        for stub in filter(store.has, process.kept):
+            store.damaged(stub)  # its value is lost
+        self._tree.end(process)
 
     def _blame(self, base: Process) -> None:
         """One that has waited for memory in vain tries again, unless it could never fit."""
@@ -286,7 +316,7 @@ class Line:
     def close(self) -> None:
         """The base tears its plugins down."""
         for each in filter(None, (self.template, self.base)):
-            self._tree.end(each)
+            self._end(each)
         self.template = self.base = self._step = None
 
     def note_import(self, module: str) -> None:
@@ -308,6 +338,8 @@ class Line:
 
     def share(self, modules: list[str]) -> None:
         """Each is tried once, whether or not it can be imported."""
+        if self.base and self.base.is_home:  # what tasks have left there may not survive a fork
+            return
         self._lacks += [each for each in modules if each not in self._shared]
         self._shared.update(modules)
         self.catch_up()

@@ -63,7 +63,8 @@ class Pool:
     def keeper_for(self, task: Task) -> Process | None:
         """The process that a task must run in, as an input's value can't be pickled."""
         stubs = {self._store.copies.get(each.key) for each in task.stored if each.stays}
-        return next((p for p in self.all if not stubs.isdisjoint(p.kept)), None) if stubs else None
+        everyone = self.all + self.parents if stubs else ()
+        return next((each for each in everyone if not stubs.isdisjoint(each.kept)), None)
 
     def idle_for(self, task: Task) -> Process | None:
         """For a task that has a slot. If none can start it now, one may be started for it."""
@@ -77,6 +78,8 @@ class Pool:
             return None
         if task.stored and (keeper := self.keeper_for(task)):
             return keeper if keeper.is_idle else None
+        if setup.goes_home(task.run, line):
+            return line.idle_base()
         values = self.sharing.values_of(task) if task.reused else None
         holder, must_be_new = None, task.run.depth == DRIVER_DEPTH
         if values:
@@ -162,7 +165,7 @@ class Pool:
 
     def end(self, process: Process) -> None:
         """The caller must restart or end its task."""
-        if process in self.all:
+        if process in self.all and not process.is_home:
             for stub in filter(self._store.has, process.kept):
                 self._store.damaged(stub)  # its value is lost
             process.is_used |= process.task is not None
@@ -218,7 +221,7 @@ class Pool:
         self.holders.end_retired()
 
     def _is_replaceable(self, process: Process) -> bool:
-        return process in self.all and not process.kept
+        return process in self.all and not process.is_irreplaceable
 
     def _is_bloated(self, process: Process) -> bool:
         has_grown = process.allowance - process.fresh_size - process.repeated_size > self._bloat

@@ -59,6 +59,7 @@ class Process(Account):
     is_used: bool = False  # a task has ended in it
     has_copied: bool = False  # a task in it has used its holder's values
     is_spent: bool = False  # it takes only the tasks that can run nowhere else
+    is_home: bool = False  # a base that has a tied plugin, or has run tasks since its last set-up
     owes: list[str] = field(default_factory=list)  # the plugins that it has yet to tear down
     repeated_size: int = 0  # of the set-up that it has repeated for itself
     claim: Task | None = None  # which waits for it to be idle
@@ -85,6 +86,10 @@ class Process(Account):
     def is_ending(self) -> bool:
         """It may still speak or die, since it is killed only at the worker's next step."""
         return self.state is State.ENDING
+
+    @property
+    def is_irreplaceable(self) -> bool:
+        return bool(self.kept) or self.is_home
 
     @property
     def has_served(self) -> bool:

@@ -16,8 +16,9 @@ from slackwater.core.worker.processes.process import Process
 from slackwater.core.worker.processes.tree import Tree
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.store import Store
-from slackwater.protocol.base import session_of
-from slackwater.protocol.plugins import LARGE_SET_UP, Applied, PluginState
+from slackwater.protocol.base import REPLAYS, session_of
+from slackwater.protocol.plugins import LARGE_SET_UP, Applied, PluginState, plugin_name
+from slackwater.protocol.scripts import DRIVER_DEPTH
 from slackwater.protocol.slots import Context, Prepared
 from slackwater.protocol.tasks import Run
 
@@ -34,7 +35,10 @@ FOREIGN = (
     "it takes a result that can't be pickled, and one user's own set-up would reach another's "
     "tasks in the process that keeps it. Make that result as the user who takes it"
 )
-
+TIED = (
+    "an operator's {} has no scope, so its tasks must run in the process that set it up, which "
+    "your own set-up can't reach. Ask an operator to declare its scope"
+)
 REPLACED = (
     "an operator's set-up ran an upload there in place of the installed module {}, before any user "
     "had a token. Ask an operator to restart the worker"
@@ -72,7 +76,7 @@ class SetUp:
             if not line.is_stale:
                 return line
             if self._is_free(line, but_for_scripts=True) and (
-                not line.callers or self._lacks(line)
+                not line.is_unique or self._lacks(line)
             ):
                 self._drop(line)
             else:
@@ -88,6 +92,10 @@ class SetUp:
         line = self._of_users[user] = Line(self.common, user, everyones)
         self.lines[line.number] = line
         return line
+
+    def goes_home(self, run: Run, line: Line) -> bool:
+        """Whether it must run in the line's base."""
+        return bool(line.tied) and _takes_part(run)
 
     def present_line(self, user: int) -> Line:
         return self._of_users.get(user, self.everyones)
@@ -105,7 +113,8 @@ class SetUp:
         if line := self.line_at(process) if run.sets_up else None:
             return line.base_context(code, line.settled, refusal)
         line, everyones = self.present_line(run.user), self.everyones
-        if process.line != line.number and process.keeps_for not in (None, run.user):
+        is_anothers = process.is_home or process.keeps_for not in (None, run.user)
+        if process.line != line.number and is_anothers:
             return replace(process.context or Context(common.identity), refusal=FOREIGN)
         if process.line != line.number:
             process.line, process.epoch, process.is_spent = line.number, -1, True
@@ -114,7 +123,11 @@ class SetUp:
         if process.epoch != line.epoch:
             environment = everyones.environment | line.environment
         refusal = LOST if session_of(run.key) in common.bereft else refusal
+        if line.parent and everyones.tied and _takes_part(run):
+            refusal = TIED.format(plugin_name(everyones.tied[0]))
         only_for = self._files.only_for(run)
+        for source in process.owes if process.is_home else ():
+            self._tell(source, is_owed=True)
         if not plugins:
             return Context(
                 common.identity,
@@ -124,15 +137,17 @@ class SetUp:
                 environment=environment,
                 refusal=refusal,
                 only_for=only_for,
+                is_home=process.is_home,
             )
         process.repeated_size = self._repeated_size(line)
         broken = line.broken
+        spared = everyones.tied + line.tied if run.depth == DRIVER_DEPTH else []
         return Context(
             common.identity,
             code,
             plugins,
             line.repeats,
-            tuple(each for each in plugins if self._files.is_for(each, run.user)),
+            tuple(e for e in plugins if self._files.is_for(e, run.user) and e not in spared),
             tuple(filter(common.repeated.__contains__, plugins)),
             tuple(filter(common.once.__contains__, plugins)),
             tuple(each for each in plugins if each in common.sizes and each not in common.apart),
@@ -140,6 +155,7 @@ class SetUp:
             environment=environment,
             refusal=refusal,
             only_for=only_for,
+            is_home=process.is_home,
         )
 
     def has_own(self, process: Process, user: int) -> bool:
@@ -153,7 +169,7 @@ class SetUp:
 
     def lasting_lines(self) -> list[Line]:
         """Those of users that will not begin again, to inherit a call of everyone's."""
-        return [each for each in self._of_users.values() if each.callers or not self._is_free(each)]
+        return [it for it in self._of_users.values() if it.is_unique or not self._is_free(it)]
 
     def is_full(self, line: Line) -> bool:
         """Whether one more process that repeated this line's set-up would leave tasks no room."""
@@ -244,7 +260,7 @@ class SetUp:
             line.tick(now)
         free = sorted(filter(self._is_free, self._of_users.values()), key=lambda each: each.used_at)
         for has_calls, most in (False, MOST_LINES), (True, MOST_WITH_CALLS):
-            alike = [each for each in free if bool(each.callers) == has_calls]
+            alike = [each for each in free if each.is_unique == has_calls]
             for at, line in enumerate(alike):
                 is_needed = has_calls or (line.plugins and now < line.used_at + UNUSED_SECONDS)
                 is_spare = len(alike) - at > most or not is_needed
@@ -254,7 +270,8 @@ class SetUp:
 
     def end_revoked(self) -> None:
         for line in list(self._of_users.values()):
-            if line.began_after != self._files.ended.get(line.owner, 0):
+            is_serving = line.base in self._tree.leaves  # until its task has been stopped
+            if line.began_after != self._files.ended.get(line.owner, 0) and not is_serving:
                 self._drop(line)
 
     def evict_line(self, own: Process | None, queue: list[Task], is_last_resort: bool) -> bool:
@@ -264,12 +281,12 @@ class SetUp:
         lines = [e for e in self._of_users.values() if e.number != spared and self._is_free(e)]
         wanted = {task.run.user for task in queue} if lines else set()
         if not is_last_resort:
-            lines = [each for each in lines if not (each.callers or each.owner in wanted)]
+            lines = [each for each in lines if not (each.is_unique or each.owner in wanted)]
         elif own and not own.task:  # another line's set-up
             since = self._store.now - TURN_SECONDS
             lines = [each for each in lines if each.owner not in wanted or each.ready_at < since]
         if lines:
-            self._drop(min(lines, key=lambda each: (bool(each.callers), each.used_at)))
+            self._drop(min(lines, key=lambda each: (each.is_unique, each.used_at)))
         return bool(lines)
 
     def _note_once(self, plugins: set[str]) -> None:
@@ -286,7 +303,8 @@ class SetUp:
         """A script may be waiting for the very tasks that wait for its line to begin again."""
         own = (each for each in self._tree.leaves if each.line == line.number)
         own = (each for each in own if not (but_for_scripts and each.runs_script))
-        return not (line.is_busy or any(each.task or each.kept for each in own))
+        keeps = line.base is not None and bool(line.base.kept)
+        return not (line.is_busy or keeps or any(each.task or each.kept for each in own))
 
     def _lacks(self, line: Line) -> bool:
         """Whether it has missed one of everyone's plugins that task processes should not repeat."""
@@ -302,7 +320,7 @@ class SetUp:
         """Says which of these plugins no task process has to tear down any more."""
         if not paid:
             return
-        owing = (each for each in self._tree.by_index.values() if not self.line_at(each))
+        owing = (it for it in self._tree.by_index.values() if it.is_home or not self.line_at(it))
         owed = self._names(source for each in owing for source in each.owes)
         for name in sorted(self._names(paid) - owed):
             if (state := self._states.get(name)) and state.is_owed:
@@ -328,3 +346,8 @@ class SetUp:
         if new != self._states.get(name):
             self._states[name] = new
             self._store.outbox.append(new)
+
+
+def _takes_part(run: Run) -> bool:
+    """A script is a client, and a replay must leave a plugin as it was. So a copy does for them."""
+    return run.depth != DRIVER_DEPTH and run.fence not in REPLAYS

@@ -1,6 +1,6 @@
-/* Shows what a teardown and its programs do to files, and which servers they talk to.
+/* Shows what a teardown and its programs do to files, and counts connections.
  *
- * The rules are in task/plugins/claims.py and task/plugins/servers.py.
+ * The rules are in task/plugins/claims.py.
  */
 #include "fence.h"
 
@@ -8,7 +8,6 @@
 #include <fcntl.h>
 #include <inttypes.h>
 #include <limits.h>
-#include <netinet/in.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/socket.h>
@@ -75,48 +74,6 @@ int meets_claim(int folder, const char *path, enum change how) {
     return errno = EEXIST, 1;
 }
 
-/* A client is known by the place from which it calls `connect`, unless Python has named it. */
-static struct connection { int64_t client, talk; } connections[MOST_TALKS]; /* by descriptor */
-
-/* Or 0, if it has no name, or only gives out names or credentials. Paths get numbers too. */
-static int port_of(const struct sockaddr *address, socklen_t size) {
-    const struct sockaddr_in *host = (const void *)address; /* IPv6 has its port in the same place */
-    const unsigned char *bytes = (const void *)address;
-    uint16_t port = 0;
-    if (address->sa_family == AF_INET && ntohl(host->sin_addr.s_addr) >> 16 == (169 << 8 | 254)) return 0;
-    if (address->sa_family != AF_UNIX) return ntohs(host->sin_port);
-    if (memmem(bytes, size, "/systemd/", 9) || memmem(bytes, size, "/sss/", 5)) return 0;
-    for (size_t at = sizeof address->sa_family; at < size; at++)
-        if (bytes[at]) port = (uint16_t)(port * 31 + bytes[at]) ?: 1;
-    return port;
-}
-
-static void note_talk(int socket, const struct sockaddr *address, socklen_t size) {
-    struct connection *connection = &connections[socket % MOST_TALKS];
-    int kind = 0, port = port_of(address, size);
-    if (!port || getsockopt(socket, SOL_SOCKET, SO_TYPE, &kind, &(socklen_t){sizeof kind}) || kind != SOCK_STREAM) return;
-    struct talk talk = {connection->client, port};
-    int64_t at = connection->talk - 1;
-    if (at >= 0 && at < page->talk_count && !memcmp(&page->talks[at], &talk, sizeof talk)) return;
-    if ((at = page->talk_count++) < MOST_TALKS) page->talks[at] = talk, connection->talk = at + 1;
-}
-
-void note_sending(int file) {
-    if (!is_teardown() || file < 0 || !(is_root || connections[file % MOST_TALKS].client)) return;
-    struct sockaddr_storage address;
-    socklen_t size = sizeof address;
-    int saved = errno;
-    if (!getpeername(file, (struct sockaddr *)&address, &size)) note_talk(file, (struct sockaddr *)&address, size);
-    errno = saved;
-}
-
-EXPORT void slackwater_name_client(int socket, int client) {
-    struct connection *connection = &connections[(unsigned)socket % MOST_TALKS];
-    struct talk *talk = is_teardown() && connection->talk ? &page->talks[connection->talk - 1] : NULL;
-    if (talk && talk->client == connection->client) talk->client = client;
-    connection->client = client;
-}
-
 /* A call of `client.run` that has connected may have changed a database, so it is not made again. */
 EXPORT _Atomic int64_t slackwater_connections;
 
@@ -126,7 +83,6 @@ void vet_connected(int socket);
 
 EXPORT int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
     slackwater_connections++;
-    connections[(unsigned)socket % MOST_TALKS] = (struct connection){(intptr_t)__builtin_return_address(0), 0};
     struct sockaddr_storage copy;
     int outcome = NEXT(connect)(socket, routed(address.__sockaddr__, size, &copy), size);
     if (outcome == 0) vet_connected(socket);
@@ -137,11 +93,5 @@ EXPORT int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
 EXPORT ssize_t sendto(int socket, const void *data, size_t length, int flags, __CONST_SOCKADDR_ARG address,
                       socklen_t size) {
     slackwater_connections += size > 0;
-    return note_sending(socket), NEXT(sendto)(socket, data, length, flags, address, size);
-}
-EXPORT ssize_t send(int socket, const void *data, size_t length, int flags) {
-    return note_sending(socket), NEXT(send)(socket, data, length, flags);
-}
-EXPORT ssize_t sendmsg(int socket, const struct msghdr *message, int flags) {
-    return note_sending(socket), NEXT(sendmsg)(socket, message, flags);
+    return NEXT(sendto)(socket, data, length, flags, address, size);
 }

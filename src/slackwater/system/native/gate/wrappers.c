@@ -163,7 +163,7 @@ EXPORT ssize_t pread(int file, void *data, size_t size, off_t at) {
 }
 EXPORT ssize_t write(int file, const void *data, size_t size) {
     if (fence_bytes(file, data, size, -1)) return size;
-    note_writing(file), note_sending(file);
+    note_writing(file);
     IN_PIECES(MIB, is_in_memory(file), NEXT(write)(file, data + done, part));
 }
 static ssize_t noting_error(ssize_t written) {
@@ -182,7 +182,7 @@ EXPORT size_t fwrite(const void *data, size_t each, size_t count, FILE *stream) 
     return each ? put(data, each * count, stream) / each : 0;
 }
 EXPORT ssize_t sendfile(int file, int source, off_t *at, size_t size) {
-    fence(file, WRITE, -1), note_sending(file);
+    fence(file, WRITE, -1);
     return NEXT(sendfile)(file, source, at, size > MIB && is_in_memory(file) ? MIB : size);
 }
 EXPORT int posix_fallocate(int file, off_t at, off_t size) {
