@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from faults import behaviour, jobs, outside, saved, tables, together, webs
+from faults import behaviour, jobs, lake, outside, saved, tables, together, webs
 from faults.jobs import Kind
 
 HEAVY: list[Kind] = [jobs.nightly, jobs.nightly, jobs.nightly, jobs.storm]
@@ -24,7 +24,10 @@ _WEBS: list[Kind] = [webs.web, webs.failing_web, webs.dropped_web, webs.many_fit
 _MOVES: list[Kind] = [tables.join, tables.shuffle, tables.group_by, tables.rechunk]
 _OUTSIDE: list[Kind] = [outside.exported, outside.appended, outside.snapshot]
 # These need a folder that clients and workers share.
-NEED_FOLDER = (behaviour.written, behaviour.fired, together.locked, together.serialised, *_OUTSIDE)
+NEED_FOLDER = (
+    *(behaviour.written, behaviour.fired, together.locked, together.serialised),
+    *(lake.round_trip, *_OUTSIDE),
+)
 
 MIXES: dict[str, list[list[Kind]]] = {
     "graphs": [HEAVY, LIGHT * 3 + HABITS, HABITS],
@@ -33,6 +36,11 @@ MIXES: dict[str, list[list[Kind]]] = {
         [*_MOVES, tables.join, tables.sort, tables.sort, jobs.nightly],
         [*_MOVES, tables.bag_groups, tables.bag_groups, jobs.storm],
         LIGHT + HABITS,
+    ],
+    "lake": [
+        [lake.round_trip, lake.round_trip, lake.lookups],
+        [lake.lookups, lake.unordered_lookups],
+        [lake.unordered_lookups, jobs.nightly],
     ],
     "shuffles": [[tables.chained_rechunks], [*_MOVES, tables.sort], LIGHT],
     "together": [[*TOGETHER, jobs.nightly, jobs.nightly], TOGETHER, TOGETHER + HABITS],

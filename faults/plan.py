@@ -14,7 +14,7 @@ CLIENTS = ("c0", "c1", "c2")
 # The seconds in which faults begin, for each kind of work: enough for several of its jobs.
 FAULT_SECONDS = {
     **dict.fromkeys(("graphs", "oversized", "large"), 6),
-    **dict.fromkeys(("tables", "crowded"), 15),
+    **dict.fromkeys(("tables", "crowded", "lake"), 15),
     **dict.fromkeys(("together", "outside"), 10),
     "kept": 6,
     "webs": 8,
@@ -32,6 +32,7 @@ FIRST_WEB_SEED = 7_000_000  # from here on, most jobs are random graphs with man
 FIRST_SICK_SEED = 8_000_000  # from here on, machines are slow, and nothing else goes wrong
 FIRST_OUTSIDE_SEED = 9_000_000  # from here on, jobs clear folders, write files and append rows
 FIRST_SPOT_SEED = 10_000_000  # from here on, machine after machine vanishes during exchanges
+FIRST_LAKE_SEED = 11_000_000  # from here on, jobs use files, lookup tables and large tasks
 SPOT_NODES = 6
 LARGE_CAPS = (1024, 1280, 1536)
 
@@ -59,6 +60,7 @@ TOGETHER_PROFILES = (
     *("harmless", "remembering", "split", "routed", "succession"),
 )
 OUTSIDE_PROFILES = ("no-scheduler", "kills", "remembering", "harmless", "kills", "succession")
+LAKE_PROFILES = ("kills", "remembering", "restart", "takeover", "harmless", "succession")
 DISK_PROFILES = ("literals", "etcd-backup", "full-disks")  # these have standbys too
 KEEPING_PROFILES = ("absence", *DISK_PROFILES)
 # A network namespace a machine, and no proxies.
@@ -219,6 +221,8 @@ def _sicknesses(random: Random, profile: str, nodes: list[NodePlan], work: str) 
 
 
 def _profile(seed: int) -> str:
+    if seed >= FIRST_LAKE_SEED:
+        return LAKE_PROFILES[seed % len(LAKE_PROFILES)]
     if seed >= FIRST_SPOT_SEED:
         return "spot"
     if seed >= FIRST_OUTSIDE_SEED:
@@ -241,6 +245,8 @@ def _work(seed: int, profile: str) -> str:
         return "oversized"
     if profile == "spot":
         return "shuffles"
+    if seed >= FIRST_LAKE_SEED:
+        return "lake"
     if seed >= FIRST_OUTSIDE_SEED:
         return "outside"
     if seed >= FIRST_SICK_SEED:
@@ -309,7 +315,7 @@ def _nodes(random: Random, profile: str, work: str) -> list[NodePlan]:
     for index in range(count):
         cap = random.choice((128, 160, 192, 256))
         slots = random.randint(1, 2) if cap == 256 else 1
-        if work in ("tables", "together"):  # for pandas and Arrow, or for tasks that wait
+        if work in ("tables", "together", "lake"):  # for pandas and Arrow, or tasks that wait
             cap += 160 * slots
         cramped = profile == "full" or (profile == "mixed" and index == 0 and random.random() < 0.5)
         host = f"127.0.0.{2 + index % machines}"

@@ -68,23 +68,23 @@ def _rows(index: int, seed: int, most: int, skewed: bool) -> Any:
     )
 
 
-def _frame(random: Random, skewed: bool | None = None) -> Any:
+def random_frame(random: Random, skewed: bool | None = None) -> Any:
     parts, seed = random.choice(PARTITIONS), random.getrandbits(31)
     skewed = random.random() < 0.3 if skewed is None else skewed
     arguments = [seed, random.choice((20_000, 300_000)) // parts, skewed]
     return dd.from_map(_rows, range(parts), args=arguments, meta=_rows(0, seed, 0, skewed))
 
 
-def _describe_frame(frame: Any) -> str:
+def describe_frame(frame: Any) -> str:
     rows = pd.util.hash_pandas_object(frame).to_numpy()
     return digest(repr((dict(frame.dtypes), frame.index.dtype)).encode(), rows.tobytes())
 
 
-def _describe_array(array: Any) -> str:
+def describe_array(array: Any) -> str:
     return digest(repr((array.dtype, array.shape)).encode(), array.tobytes())
 
 
-def _compare(job: Job, build: Build, describe: Callable[[Any], str]) -> Answer:
+def compare(job: Job, build: Build, describe: Callable[[Any], str]) -> Answer:
     persisted = job.random.random() < 0.3  # in both runs, since Dask then sorts ties differently
 
     def run(method: str | None, scheduler: Any) -> str:
@@ -98,44 +98,44 @@ def _compare(job: Job, build: Build, describe: Callable[[Any], str]) -> Answer:
 
 def join(job: Job) -> Answer:
     def build(random: Random, method: str | None) -> Any:
-        left, right = _frame(random), _frame(random, skewed=False)
+        left, right = random_frame(random), random_frame(random, skewed=False)
         on, how = random.choice(("key", "key", "word")), random.choice(("inner", "left", "outer"))
         right = right[right.word.notnull() & (right.value < 0.3)]
         return left.merge(right, how, on, shuffle_method=method, broadcast=False)
 
-    return _compare(job, build, _describe_frame)
+    return compare(job, build, describe_frame)
 
 
 def sort(job: Job) -> Answer:
     """Samples its input through the default client, so only that client may run it."""
 
     def build(random: Random, method: str | None) -> Any:
-        frame, column = _frame(random), random.choice(("key", "value", "time"))
+        frame, column = random_frame(random), random.choice(("key", "value", "time"))
         if random.random() < 0.5:
             return frame.set_index(column, shuffle_method=method)
         return frame.sort_values(column, ascending=random.random() < 0.5, shuffle_method=method)
 
-    return _compare(job, build, _describe_frame)
+    return compare(job, build, describe_frame)
 
 
 def shuffle(job: Job) -> Answer:
     def build(random: Random, method: str | None) -> Any:
         on = random.choice(("key", "word", "kind", ["count", "key"]))
         parts = random.choice((None, *PARTITIONS))
-        return _frame(random).shuffle(on, npartitions=parts, shuffle_method=method)
+        return random_frame(random).shuffle(on, npartitions=parts, shuffle_method=method)
 
-    return _compare(job, build, _describe_frame)
+    return compare(job, build, describe_frame)
 
 
 def group_by(job: Job) -> Answer:
     def build(random: Random, method: str | None) -> Any:
-        frame = _frame(random)
+        frame = random_frame(random)
         options = {"split_out": random.choice(PARTITIONS), "shuffle_method": method}
         if random.random() < 0.5:
             return frame.drop_duplicates("key", **options)
         return frame.groupby("key").agg({"value": "sum", "count": "max"}, **options)
 
-    return _compare(job, build, _describe_frame)
+    return compare(job, build, describe_frame)
 
 
 def rechunk(job: Job) -> Answer:
@@ -150,7 +150,7 @@ def rechunk(job: Job) -> Answer:
         array = da.random.default_rng(random.getrandbits(31)).random(shape, chunks=before)
         return array.astype(random.choice(("f8", "f4"))).rechunk(after, method=method).cumsum(0)
 
-    return _compare(job, build, _describe_array)
+    return compare(job, build, describe_array)
 
 
 def _running_total(block: Any, seconds: float) -> Any:
@@ -170,7 +170,7 @@ def chained_rechunks(job: Job) -> Answer:
             array = array.rechunk(chunks, method=method)
         return (array * array).sum(axis=(1, 2))
 
-    return _compare(job, build, _describe_array)
+    return compare(job, build, describe_array)
 
 
 def spilling_exchange(job: Job) -> Answer:
@@ -203,4 +203,4 @@ def bag_groups(job: Job) -> Answer:
         records = parts.map(_records, job.seed).flatten()
         return records.groupby(operator.itemgetter(0), shuffle=method)
 
-    return _compare(job, build, digest_of)
+    return compare(job, build, digest_of)
