@@ -1,5 +1,7 @@
 """The stand-in for S3, with conditions, pages, faults and a log of requests."""
 
+from urllib.parse import quote_plus
+
 from tests.libraries import s3
 
 
@@ -14,7 +16,7 @@ class Store(s3.S3):
         self.log = []  # (method, key, query, bytes in the answer)
         self.fault = lambda handler: None
         self.checks_conditions = self.takes_ranges = True
-        self.page = 1000
+        self.page, self.order = 1000, str  # of a listing
 
     def asked(self, method="GET"):
         return [each for each in self.log if each[0] == method and each[1]]
@@ -55,6 +57,24 @@ class _Handler(s3._Handler):
         if wanted and wanted != headers["ETag"]:
             return 412, s3._xml("Error", Code="PreconditionFailed"), {}
         return status, body, headers
+
+    def listing(self):
+        query, order = self.query, self.server.order
+        prefix, delimiter = query.get("prefix", ""), query.get("delimiter")
+        after = order(query.get("continuation-token") or query.get("start-after", ""))
+        entries = {}
+        for key in sorted(self.server.objects, key=order):
+            at = key.find(delimiter, len(prefix)) if delimiter else -1
+            name, data = key[: at + 1] or key, self.server.objects[key]
+            if key.startswith(prefix) and order(name) > after:
+                fields = {"Key": quote_plus(key), "Size": len(data), "ETag": s3._tag(data)}
+                folder = s3._xml("CommonPrefixes", Prefix=quote_plus(name))
+                entries[name] = folder if at >= 0 else s3._xml("Contents", **fields)
+        names = list(entries)[: self.server.page]
+        fields = {"KeyCount": len(names), "EncodingType": "url"}
+        if len(names) < len(entries):
+            fields |= {"IsTruncated": "true", "NextContinuationToken": names[-1]}
+        return s3._xml("ListBucketResult", "".join(map(entries.get, names)), **fields)
 
     def put(self):
         return self.answer(super().put)

@@ -62,14 +62,18 @@ def test_ranges_are_under_way_at_once(store, fs):
 
 @pytest.mark.parametrize("checks_conditions", [True, False])
 @pytest.mark.parametrize("new", [DATA[::-1], DATA[:10]], ids=["as long", "shorter"])
-def test_a_replaced_object_is_an_error_and_never_a_mixture(store, fs, checks_conditions, new):
+def test_a_replaced_object_gives_the_new_one_or_an_error_and_never_a_mixture(
+    store, fs, checks_conditions, new
+):
     def replace(_):
         if store.asked():
             store.objects["a"] = new
 
     store.objects["a"], store.fault, store.checks_conditions = DATA, replace, checks_conditions
+    pinned = version(fs)
+    assert sync(fs.loop, read_whole, fs, "bucket/a") == new
     with pytest.raises(Replaced, match="s3://bucket/a was replaced") as caught:
-        sync(fs.loop, read_whole, fs, "bucket/a")
+        sync(fs.loop, pinned.read, 0, len(DATA))
     assert str(pickle.loads(pickle.dumps(caught.value))) == str(caught.value)
 
 

@@ -13,7 +13,7 @@ from dask.bytes.core import read_block_from_file
 
 import slackwater.graph  # noqa: F401
 from slackwater.dask_compat.exchanges import declaring
-from slackwater.dask_compat.reading import blocks
+from slackwater.dask_compat.reading import blocks, planning
 from slackwater.dask_compat.reading.parquet import read_each
 
 
@@ -37,18 +37,19 @@ def put(store, key, rows, **options):
     store.objects[key] = file.getvalue()
 
 
-def planned(store, **options):
-    with declaring():
-        read = dd.read_parquet("s3://bucket/t", storage_options=store.options, **options).expr
+def planned(store, url="s3://bucket/t", **options):
+    with declaring(), dask.config.set(scheduler="sync"):
+        read = dd.read_parquet(url, storage_options=store.options, **options).expr
         return read._io_func, list(read._plan["parts"])
 
 
-@pytest.mark.parametrize("seed", range(12))
-def test_parquet_gives_dasks_frames(store, fs, small, seed):
+@pytest.mark.parametrize("seed", range(16))
+def test_parquet_gives_dasks_frames(store, fs, small, monkeypatch, seed):
+    monkeypatch.setattr(planning, "FOOTERS_A_TASK", 2 + seed % 2 * 9)
     draws = random.Random(seed)
     folders, has_index = draws.choice(["", "k={}/"]), draws.random() < 0.5
     for at in range(3):
-        rows = frame(at, draws.choice([0, 5, 1500]) if at else 900)
+        rows = frame(at, draws.choice([5 * has_index, 5, 1500]) if at else 900)
         rows = (
             rows.set_index(pd.Index(rows.pop("at").to_numpy() ** 2, name="at"))
             if has_index
@@ -62,12 +63,19 @@ def test_parquet_gives_dasks_frames(store, fs, small, seed):
             [{}, {"split_row_groups": 2}, {"blocksize": 90_000, "aggregate_files": True}]
         ),
     }
-    reader, parts = planned(store, **options)
+    options["metadata_task_size"] = draws.choice([0, 1, 2])
+    options["calculate_divisions"] = has_index and draws.random() < 0.5
+    paths = [f"s3://bucket/{key}" for key in store.objects]
+    url = draws.choice(["s3://bucket/t", "s3://bucket/t/", "s3://bucket/t/**/*.parquet", paths])
+    with dask.config.set(scheduler="sync"):
+        plain = dd.read_parquet(url, storage_options=store.options, **options).expr
+    fs.invalidate_cache()
+    reader, parts = planned(store, url, **options)
     store.log.clear()
-    ours, requests = read_each(reader, parts), len(store.log)
-    for mine, part in zip(ours, parts, strict=True):
-        pd.testing.assert_frame_equal(mine, reader(part))
-    assert requests
+    ours = read_each(reader, parts)
+    assert not store.asked("HEAD")
+    for mine, part in zip(ours, plain._plan["parts"], strict=True):
+        pd.testing.assert_frame_equal(mine, plain._io_func(part))
 
 
 def test_only_the_wanted_columns_and_row_groups_are_fetched(store, fs, small):
@@ -76,6 +84,18 @@ def test_only_the_wanted_columns_and_row_groups_are_fetched(store, fs, small):
     store.log.clear()
     (rows,) = read_each(reader, parts)
     assert len(rows) == 10_000 and store.sent < len(store.objects["t/0.parquet"]) // 6
+
+
+@pytest.mark.parametrize("is_split", [False, True])
+def test_a_file_may_be_replaced_after_planning_unless_it_is_split(store, fs, small, is_split):
+    put(store, "t/0.parquet", frame(0, 900), row_group_size=400)
+    reader, parts = planned(store, columns=["a"], split_row_groups=is_split)
+    put(store, "t/0.parquet", frame(1, 900), row_group_size=400)
+    if is_split:
+        with pytest.raises(OSError, match="was replaced"):
+            read_each(reader, parts[-1:])
+    else:
+        assert read_each(reader, parts)[0].equals(frame(1, 900)[["a"]])
 
 
 @pytest.mark.parametrize(

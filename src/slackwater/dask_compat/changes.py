@@ -50,6 +50,7 @@ def install() -> None:
     after_import("dask.array._array_expr._backends", seeds.install_for_frames_to_arrays)
     after_import("dask.dataframe.dask_expr.io.parquet", writers.install_for_parquet)
     after_import("dask.dataframe.dask_expr.io.parquet", parquet.install)
+    after_import("dask.dataframe.dask_expr.io.parquet", _plan_parquet)
     after_import("dask.dataframe.dask_expr.io.parquet", relative_paths.install_for_writing_parquet)
     after_import("dask.dataframe.dask_expr._collection", relative_paths.install_for_reading_parquet)
     after_import("dask.dataframe.dask_expr", marks.install_for_frames)
@@ -66,3 +67,9 @@ def install() -> None:
     after_import("dask.dataframe.io.json", writers.install_for_json)
     after_import("dask.dataframe.io.io", seeds.install_for_arrays)
     after_import("dask.bag.core", seeds.install_for_bags)
+
+
+def _plan_parquet(module: object) -> None:
+    from slackwater.dask_compat.reading import planning  # which imports pandas and Arrow
+
+    planning.install(module)

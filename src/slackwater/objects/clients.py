@@ -6,17 +6,16 @@ import asyncio
 import functools
 import os
 import random
-from collections.abc import Coroutine, Iterable
+from collections.abc import Coroutine, Iterable, Iterator
+from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass
-from typing import Any, TypeVar
+from typing import Any
 
 CONNECTIONS = 32  # for each process; botocore's default is 10
 BUSY = (429, 500, 502, 503, 504)
 # botocore first waits for up to 1 s, and a read is as slow as the slowest of its requests.
 FIRST_WAIT_SECONDS, MOST_ATTEMPTS = 0.02, 11  # 10 s in all, on average
-
-T = TypeVar("T")
 
 
 @dataclass
@@ -76,13 +75,19 @@ def wait_after(attempts: int) -> float:
     return random.SystemRandom().uniform(0, FIRST_WAIT_SECONDS * 2 ** (attempts - 1))
 
 
-async def together(coroutines: Iterable[Coroutine[Any, Any, T]]) -> list[T]:
-    """Their results. If one fails the others are stopped, and its error is raised as it is."""
-    try:
+async def together(coroutines: Iterable[Coroutine[Any, Any, None]]) -> None:
+    """If one fails, the others are stopped."""
+    with first_error():
         async with asyncio.TaskGroup() as group:
-            tasks = [group.create_task(each) for each in coroutines]
+            for each in coroutines:
+                group.create_task(each)
+
+
+@contextmanager
+def first_error() -> Iterator[None]:
+    """Raises the first of a group of errors, as it is."""
+    try:
+        yield
     except BaseExceptionGroup as errors:
         first = errors.exceptions[0]
-    else:
-        return [each.result() for each in tasks]
-    raise first
+        raise first from first.__cause__

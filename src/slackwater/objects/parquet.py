@@ -18,17 +18,24 @@ HOLE = 8 * KIB  # Arrow reads across one of this size
 _MAGIC = b"PAR1"
 
 
-async def fetch_footer(file: File) -> Any:
-    """Its metadata, or None if that can't be read. Arrow will then say why."""
+async def fetch_tail(file: File) -> memoryview | None:
+    """The end of the file, from its footer on. None if it has none: Arrow will say so."""
     size = file.version.size
-    await file.fetch([(max(size - TAIL, 0) if size > SMALL else 0, size)])
+    await file.fetch([(max(size - TAIL, 0), size)])
     if size < 8 or (end := file.held(size - 8, size))[4:] != _MAGIC:
         return None
     if (start := size - 8 - int.from_bytes(end[:4], "little")) < 0:
         return None
     await file.fetch([(start, size)])
+    return file.held(start, size)
+
+
+async def fetch_footer(file: File) -> Any:
+    """Its metadata, or None if that can't be read."""
+    if (tail := await fetch_tail(file)) is None:
+        return None
     try:
-        return pq.read_metadata(pa.BufferReader(file.held(start, size)))
+        return pq.read_metadata(pa.BufferReader(tail))
     except (OSError, pa.ArrowException):
         return None
 

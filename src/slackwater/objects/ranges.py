@@ -123,7 +123,7 @@ async def read_whole(fs: Any, path: str) -> bytes:
     """Its first request brings a small object, or else tells its size and version."""
     bucket, key, _ = fs.split_path(path)
 
-    async def attempt() -> bytes:
+    async def attempt(in_ranges: bool) -> bytes:
         signed = asyncio.get_running_loop().create_future()
         token = clients.unsigned.set(Unsigned(None, signed))
         try:
@@ -132,7 +132,7 @@ async def read_whole(fs: Any, path: str) -> bytes:
             clients.unsigned.reset(token)
         body, size, tag = answer["Body"], answer.get("ContentLength", 0), answer.get("ETag")
         try:
-            if size <= 2 * PIECE or not tag:
+            if size <= 2 * PIECE or not (tag and in_ranges):
                 return bytes(await body.read())
             version, stream = Version(fs, path, size, tag), _stream(size)
             version._signed = signed if signed.done() else None
@@ -143,8 +143,10 @@ async def read_whole(fs: Any, path: str) -> bytes:
         finally:
             body.close()
 
-    data: bytes = await _error_wrapper(attempt, retries=fs.retries)
-    return data
+    try:
+        return bytes(await _error_wrapper(attempt, args=(True,), retries=fs.retries))
+    except Replaced:  # one request gets one version, however often there is a new one
+        return bytes(await _error_wrapper(attempt, args=(False,), retries=fs.retries))
 
 
 def _stream(size: int) -> io.BytesIO:

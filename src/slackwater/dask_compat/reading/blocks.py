@@ -5,15 +5,15 @@ Through s3fs's read-ahead, Dask's three reads of a block of 64 MB fetch 200.
 
 from __future__ import annotations
 
-from functools import cache
 from types import FunctionType
 from typing import Any
 
-from fsspec.core import OpenFile
+from fsspec.core import OpenFile, get_fs_token_paths
 
-from slackwater.config.limits import KIB
-from slackwater.dask_compat.diverting import by_name, divert
+from slackwater.config.limits import KIB, MIB
+from slackwater.dask_compat.diverting import divert
 from slackwater.dask_compat.exchanges.switch import is_on
+from slackwater.dask_compat.reading.snapshots import Snapshot, find_files
 from slackwater.objects import is_plain_s3
 
 BEYOND = 128 * KIB  # a block ends with the line that its last byte is in
@@ -29,6 +29,11 @@ class ListedFile(OpenFile):  # type: ignore[misc]
     def __reduce__(self) -> tuple[Any, ...]:
         return ListedFile, (self.fs, self.path, *self.listed)
 
+    def __enter__(self) -> Any:
+        """For a sample, or a block that is all of the file. s3fs would read 50 MiB ahead."""
+        self.fobjects = [self.fs.open(self.path, "rb", block_size=MIB)]
+        return self.fobjects[0]
+
 
 def install(core: Any) -> None:
     """Changes `dask.bytes.core`."""
@@ -40,18 +45,23 @@ def install_in_tasks(core: Any) -> None:
 
 
 def _read_bytes(original: Any, /, *args: Any, **kwargs: Any) -> Any:
-    if by_name(original, args, kwargs).get("blocksize", True) is None or not is_on():
+    if not is_on():
         return original(*args, **kwargs)
-    names = original.__globals__ | {"OpenFile": cache(_open_file)}
+    names = original.__globals__ | {"OpenFile": _open_file, "get_fs_token_paths": _find_files}
     return FunctionType(original.__code__, names, None, original.__defaults__)(*args, **kwargs)
 
 
+def _find_files(url: Any, **options: Any) -> tuple[Any, str, list[str]]:
+    fs, paths = find_files(url, lambda url: get_fs_token_paths(url, **options)[::2])
+    return fs, (fs.fs if type(fs) is Snapshot else fs)._fs_token, paths
+
+
 def _open_file(fs: Any, path: str, compression: str | None) -> Any:
-    file = OpenFile(fs, path, compression=compression)
-    if file.compression or not is_plain_s3(fs):
-        return file
-    info = fs.info(path)
-    return ListedFile(fs, path, info["size"], info.get("ETag", ""))
+    if type(fs) is not Snapshot:
+        return OpenFile(fs, path, compression=compression)
+    file = OpenFile(fs.fs, path, compression=compression)
+    is_known = path in fs.listed and not file.compression
+    return ListedFile(fs.fs, path, *fs.listed[path]) if is_known else file
 
 
 def _read_block(original: Any, file: Any, start: int, length: int | None, delimiter: Any) -> Any:

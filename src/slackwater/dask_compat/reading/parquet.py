@@ -40,7 +40,7 @@ def read_each(reader: Any, parts: list[Any]) -> list[Any]:
     """`reader(part)` for each. Later files are fetched while the first are decoded."""
     if not _suits(reader, parts):
         return [reader(part) for part in parts]
-    with _Ahead(reader, [each for part in parts for each in _pieces(part)]) as ahead:
+    with _Ahead(reader, [each for part in parts for each in pieces_of(part)]) as ahead:
         ours = copy.copy(reader)
         ours.engine, ours.common_kwargs = _Engine, reader.common_kwargs | {"ahead": ahead}
         return [ours(part) for part in parts]
@@ -59,7 +59,7 @@ def open_parquet(
         yield file
 
 
-def _pieces(part: Any) -> list[Any]:
+def pieces_of(part: Any) -> list[Any]:
     return part if isinstance(part, list) else [part]
 
 
@@ -69,7 +69,7 @@ def _suits(reader: Any, parts: list[Any]) -> bool:
     options = reader.common_kwargs
     if any(options.get("read", {}).values()) or not isinstance(options.get("filters") or [], list):
         return False
-    pieces = [each for part in parts for each in _pieces(part)]
+    pieces = [each for part in parts for each in pieces_of(part)]
     return all(type(e) is dict and "kwargs" not in e and type(e["piece"][0]) is str for e in pieces)
 
 
@@ -118,7 +118,7 @@ async def _fetched(fs: Any, path: str, listed: Any, columns: Any, groups: Any) -
     version = Version(fs, path, *listed[:2]) if listed else await Version.latest(fs, path)
     file = files.File(version)
     try:
-        if columns is None and groups is None:
+        if (columns is None and groups is None) or version.size <= parquet.SMALL:
             await file.fetch([(0, version.size)])
         elif (footer := await parquet.fetch_footer(file)) is not None:
             await parquet.fetch_chunks(file, footer, columns, groups)

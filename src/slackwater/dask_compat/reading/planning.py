@@ -1,0 +1,146 @@
+"""Plans `read_parquet` from one listing, and with many footers read at once."""
+
+from __future__ import annotations
+
+from collections import Counter
+from collections.abc import Iterable
+from functools import cached_property
+from operator import attrgetter
+from types import FunctionType
+from typing import Any
+
+import pyarrow.fs
+from dask.base import compute
+from dask.dataframe.io.parquet.arrow import ArrowDatasetEngine
+from dask.delayed import delayed
+from dask.tokenize import normalize_token, tokenize
+
+from slackwater.dask_compat.diverting import divert
+from slackwater.dask_compat.exchanges.switch import is_on
+from slackwater.dask_compat.reading.parquet import LISTED, pieces_of
+from slackwater.dask_compat.reading.snapshots import Snapshot, find_files
+from slackwater.objects import is_plain_s3
+from slackwater.system.collector import collector_paused
+
+FOOTERS_A_TASK = 64  # no more are read in the client
+
+_Engine: Any = ArrowDatasetEngine
+
+
+def install(module: Any) -> None:
+    """Changes `dask.dataframe.dask_expr.io.parquet`."""
+    divert(module.ReadParquetFSSpec._dataset_info.fget, _dataset_info)
+
+
+def _dataset_info(original: Any, read: Any) -> Any:
+    if read.operand("_dataset_info_cache") or not (read.engine is _Engine and is_on()):
+        return original(read)
+    names = original.__globals__ | {"tokenize": _token}
+    with collector_paused():
+        info = _Info(FunctionType(original.__code__, names)(_Planned(read)))
+        if type(snapshot := info["fs"]) is Snapshot:
+            info["fs"] = snapshot.fs
+            if not info["plan"]["empty"]:
+                _note_versions(info["plan"]["parts"], snapshot.listed)
+    read._dataset_info_cache = info
+    return info
+
+
+def _token(value: Any) -> str:
+    """Dask pickles every file's fragment three times, and normalises every checksum."""
+    if isinstance(value, dict):
+        return tokenize(value | {"ds": "\0".join(value["ds"].files)})
+    return tokenize(repr(value))
+
+
+class _Info(dict[str, Any]):
+    """Every expression that Dask derives from a read has this among the operands of its name."""
+
+    @cached_property
+    def token(self) -> str:
+        return _token(self | {"plan": None})
+
+
+normalize_token.register(_Info, attrgetter("token"))
+
+
+def _note_versions(parts: list[Any], listed: dict[str, tuple[int, str]]) -> None:
+    pieces = [each for part in parts for each in pieces_of(part)]
+    counts = Counter(each["piece"][0] for each in pieces)
+    for each in pieces:
+        if (path := each["piece"][0]) in listed:
+            each[LISTED] = (*listed[path], counts[path] > 1)
+
+
+class _Planned:
+    """The expression, with another engine."""
+
+    def __init__(self, read: Any) -> None:
+        self._read, self.engine = read, _Planner
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._read, name)
+
+
+class _Planner(_Engine):  # type: ignore[misc]
+    @classmethod
+    def extract_filesystem(cls, url: Any, system: Any, dataset: Any, *options: Any) -> Any:
+        others: list[Any] = [dataset, options[0]]
+
+        def open_url(url: Any) -> tuple[Any, list[str]]:
+            fs, paths, *others[:] = _Engine.extract_filesystem(url, system, {**dataset}, *options)
+            return fs, paths
+
+        return *find_files(url, open_url), *others
+
+    @classmethod
+    def _construct_collection_plan(cls, info: dict[str, Any]) -> Any:
+        plan = _Engine._construct_collection_plan
+        if type(info["fs"]) is not Snapshot:
+            return plan(info)
+        return FunctionType(plan.__code__, plan.__globals__ | {"Delayed": _Footers})(cls, info)
+
+    @classmethod
+    def _collect_file_parts(cls, files: Any, options: dict[str, Any]) -> Any:
+        options["fs"].expect(each.path for each in files)
+        return _Engine._collect_file_parts(files, options)
+
+
+class _Footers:
+    """In place of Dask's graph, in which a task reads one footer, or several in turn."""
+
+    def __init__(self, last: str, graph: dict[Any, Any]) -> None:
+        tasks = [graph[key] for key in graph[last][1]]
+        self._groups, self._options = [each[1] for each in tasks], tasks[0][2]
+
+    def compute(self) -> tuple[list[Any], list[Any]]:
+        step = max(FOOTERS_A_TASK // len(self._groups[0]), 1)
+        if len(self._groups) <= step:
+            return collect_each(self._groups, self._options)
+        options, starts = delayed(self._options, traverse=False), range(0, len(self._groups), step)
+        batches = (delayed(self._groups[at : at + step], traverse=False) for at in starts)
+        return _joined(compute(*(delayed(collect_each)(each, options) for each in batches)))
+
+
+def collect_each(groups: Any, options: dict[str, Any]) -> tuple[list[Any], list[Any]]:
+    """Of paths or fragments. How they are grouped has a say in the parts. Stored tasks name it."""
+    if is_plain_s3(fs := options["fs"]):  # in a task
+        system = pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(fs := Snapshot(fs)))
+        groups = [[_moved(each, system) for each in group] for group in groups]
+    if type(fs) is Snapshot:
+        fs.expect(getattr(each, "path", each) for group in groups for each in group)
+    return _joined(_Engine._collect_file_parts(each, options | {"fs": fs}) for each in groups)
+
+
+def _joined(found: Iterable[Any]) -> tuple[list[Any], list[Any]]:
+    parts, statistics = list[Any](), list[Any]()
+    for some, theirs in found:
+        parts += some
+        statistics += theirs or ()
+    return parts, statistics
+
+
+def _moved(file: Any, system: Any) -> Any:
+    if isinstance(file, str):
+        return file
+    return file.format.make_fragment(file.path, system, file.partition_expression)
