@@ -10,7 +10,7 @@ Status: open
 - **Fix:** Slices were tried for intervals, for -0.0 and for indented JSON, and did not give Dask's
   result. Keys that are levels of one side's `MultiIndex` are now sliced, up to 32 partitions. Such
   frames travel as pickles, each of which had been counted as one row. Beyond 32 the exchange follows
-  Dask's stages, whose outputs can't be sliced. The same now holds for two indexes of dates, and for a
+  Dask's stages, whose outputs must fit as frames, though what the merge makes of them is sliced. The same now holds for two indexes of dates, and for a
   merge on columns or on one index that keeps labels which are objects.
 - **Cost:** A merge loads such pickles once more, to count their rows.
-- **Test:** `tests/exchange/test_skew.py::test_a_merge_on_a_level_is_sliced`
+- **Test:** `tests/exchange/test_skew.py::test_an_outer_merge_on_intervals_is_sliced`

@@ -7,7 +7,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from slackwater.dask_compat.exchanges import sliced
+from slackwater.dask_compat.batches import sizes
 from slackwater.exchange import frames, sharing
 from slackwater.serialization import in_former_way
 
@@ -45,7 +45,7 @@ OPERATIONS = {
 @pytest.mark.parametrize("layout", ["one", "two", "apart", "mixed", "categories"])
 @pytest.mark.parametrize("name", OPERATIONS)
 def test_sorted_groups_have_dasks_last_digits(monkeypatch, name, layout):
-    monkeypatch.setattr(sliced, "memory_limit", lambda: 20_000 if name == "slices" else 2**40)
+    monkeypatch.setattr(sizes, "memory_limit", lambda: 20_000 if name == "slices" else 2**40)
     frame = OPERATIONS[name](dd.from_map(source, range(5), args=[layout]))
     totals = frame.map_partitions(lambda part: part.groupby("g").sum(numeric_only=True))
     check(lambda: totals, describe)

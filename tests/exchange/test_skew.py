@@ -16,7 +16,9 @@ from dask.task_spec import Task, TaskRef
 
 from slackwater import Client, LocalCluster
 from slackwater.config.limits import MIB
-from slackwater.dask_compat.exchanges import declaring, sliced
+from slackwater.dask_compat.batches import joins, sizes
+from slackwater.dask_compat.batches.partitions import Spooled
+from slackwater.dask_compat.exchanges import declaring
 from slackwater.dask_compat.exchanges.totals import Total
 from slackwater.exchange import notes, steps, surveys
 from slackwater.exchange.columns import is_flat
@@ -112,11 +114,11 @@ def test_slices_give_what_dask_gives(monkeypatch, seed, use, cap):
     how = pick.choice(["left", "right", "inner", "outer"])
     on = pick.choice(["k", ["k", "j"]])
     print(how, on)
-    monkeypatch.setattr(sliced, "memory_limit", lambda: cap)
+    monkeypatch.setattr(sizes, "memory_limit", lambda: cap)
     if seed % 3:  # as when it is computed, and not persisted
         monkeypatch.setattr(dd.dask_expr._expr, "optimize_blockwise_fusion", lambda expr: expr)
     merged = left.merge(right, how, on=on, broadcast=False)
-    monkeypatch.setattr(sliced, "_Run", run := Mock(wraps=sliced._Run))
+    monkeypatch.setattr(joins, "_Merged", run := Mock(wraps=joins._Merged))
     check(lambda: USES[use](merged), describe, all_hops=[1 + seed % 2])
     assert run.called
 
@@ -155,7 +157,7 @@ def test_keys_of_unlike_types_get_the_type_and_order_that_dask_gives(monkeypatch
     one, other = UNLIKE_KEYS[name][:: pick.choice([1, -1])]
     sides = [table(pick, one, "axu", 100, 0.7, [5]), table(pick, other, "byv", 4, 0, [3, 5])]
     left, right = sides[:: pick.choice([1, -1])]
-    monkeypatch.setattr(sliced, "memory_limit", lambda: 20_000)
+    monkeypatch.setattr(sizes, "memory_limit", lambda: 20_000)
     check(
         lambda: left.merge(right, HOWS[turn % 4], on="k", broadcast=False), describe, all_hops=[1]
     )
@@ -184,8 +186,8 @@ def test_a_merge_with_one_sides_index_is_sliced(monkeypatch, seed, use):
         ]
     )
     use = use or pick.choice(["all", "all", "filtered", "none left", "sum", "groups", "among"])
-    monkeypatch.setattr(sliced, "memory_limit", lambda: 20_000)
-    monkeypatch.setattr(sliced, "_Run", run := Mock(wraps=sliced._Run))
+    monkeypatch.setattr(sizes, "memory_limit", lambda: 20_000)
+    monkeypatch.setattr(joins, "_Merged", run := Mock(wraps=joins._Merged))
     merged = left.merge(right, HOWS[seed % 4], **on, broadcast=False)
     check(lambda: USES[use](merged), describe, all_hops=[1 + seed // 4 % 2])
     assert run.called
@@ -213,8 +215,8 @@ def test_floats_that_lie_row_by_row_are_added_as_dask_adds_them(monkeypatch, see
     left, right = (large, small)[:: pick.choice([1, -1])]
     merged = left.merge(right, HOWS[seed % 4], on="k", broadcast=False)
     floats = merged[[f"u{each}" for each in "123456789"]]
-    monkeypatch.setattr(sliced, "memory_limit", lambda: cap)
-    monkeypatch.setattr(sliced, "_Run", run := Mock(wraps=sliced._Run))
+    monkeypatch.setattr(sizes, "memory_limit", lambda: cap)
+    monkeypatch.setattr(joins, "_Merged", run := Mock(wraps=joins._Merged))
     check(floats.sum if seed // 4 % 2 else lambda: floats.sum(axis=1), describe, all_hops=[1])
     assert run.called == (cap == 20_000)
 
@@ -231,25 +233,25 @@ def test_slices_of_one_row_do_not_decide_how_floats_lie(monkeypatch, is_copied, 
     floats = (merged[merged.u + merged.k * merged.w0 == 0] if is_rare else merged)[
         [f"w{at}" for at in range(16)]
     ]
-    monkeypatch.setattr(sliced, "memory_limit", lambda: 20_000)
-    monkeypatch.setattr(sliced, "_Run", run := Mock(wraps=sliced._Run))
+    monkeypatch.setattr(sizes, "memory_limit", lambda: 20_000)
+    monkeypatch.setattr(joins, "_Merged", run := Mock(wraps=joins._Merged))
     check(lambda: floats.sum(axis=axis), describe, all_hops=[1])
     assert run.called
 
 
 def largest_merge(monkeypatch, build, hops=1):
     """The most bytes that a pair of slices gave, under a cap of 2 MiB."""
-    sizes, merge_of = [], sliced._Run._merge_of
+    seen, merge_of = [], joins._Merged._merge_of
 
     def measured(run, pair):
-        sizes.append((merged := merge_of(run, pair)).memory_usage().sum())
+        seen.append((merged := merge_of(run, pair)).memory_usage().sum())
         return merged
 
-    monkeypatch.setattr(sliced, "memory_limit", lambda: 2 * MIB)
-    monkeypatch.setattr(sliced._Run, "_merge_of", measured)
+    monkeypatch.setattr(sizes, "memory_limit", lambda: 2 * MIB)
+    monkeypatch.setattr(joins._Merged, "_merge_of", measured)
     check(build, describe, all_hops=[hops])
-    assert sizes, "it was merged whole"
-    return max(sizes)
+    assert seen, "it was merged whole"
+    return max(seen)
 
 
 def heavy(rows, name):
@@ -270,7 +272,7 @@ def test_long_text_is_sliced_within_a_piece_and_through_string_functions(monkeyp
     names = pd.DataFrame({"k": range(9), "name": pd.array(["é" * 200, *"abcdefgh"], kind)})
     with dask.config.set({"dataframe.convert-string": False}):
         merged = heavy(9000, "u").merge(dd.from_pandas(names, 3), on="k", broadcast=False)
-    monkeypatch.setattr(sliced, "_end_to_end", None)  # nothing is put together
+    monkeypatch.setattr(Spooled, "whole", None)  # nothing is put together
     lengths = merged.name.str.upper().str.len().astype(int)
     assert largest_merge(monkeypatch, lengths.sum, hops) < MIB / 8
 
@@ -306,7 +308,7 @@ def test_slices_of_two_indexes_give_what_dask_gives(monkeypatch, seed, labels):
     left, right = sides[:: pick.choice([1, -1])]
     options = {"left_index": True, "right_index": True, "broadcast": False}
     use = USES[pick.choice(["all", "all", "all", "filtered", "sum", "sums", "by partition"])]
-    monkeypatch.setattr(sliced, "memory_limit", lambda: 20_000)
+    monkeypatch.setattr(sizes, "memory_limit", lambda: 20_000)
     check(lambda: use(left.merge(right, HOWS[seed % 4], **options)), describe, all_hops=[1])
 
 
@@ -336,7 +338,7 @@ def test_labels_that_are_objects_get_the_type_that_dask_infers(monkeypatch, kind
         right = heavy(1, "v").map_partitions(pd.DataFrame.set_index, "k").clear_divisions()
         return left.merge(right, left_on="k", right_index=True, broadcast=False)
 
-    monkeypatch.setattr(sliced, "memory_limit", lambda: 20_000)
+    monkeypatch.setattr(sizes, "memory_limit", lambda: 20_000)
     check(merged, describe, all_hops=[1])
 
 
@@ -370,8 +372,9 @@ def test_keys_that_a_slice_would_treat_otherwise_give_what_dask_gives(
     left = keyed(index(np.repeat([1, 0, 5], [900, 900, 1])), "u", on_index)
     right = keyed(index(np.array([0, 1, 0, *range(6, 90)])), "v", on_index)
     on = {"left_index": True, "right_index": True} if on_index else {"on": "k"}
-    monkeypatch.setattr(sliced, "memory_limit", lambda: 20_000)
-    monkeypatch.setattr(sliced, "_plan", plan := Mock(wraps=sliced._plan))
+    monkeypatch.setattr(sizes, "memory_limit", lambda: 20_000)
+    plan = Mock(wraps=joins.Join._plan)
+    monkeypatch.setattr(joins.Join, "_plan", lambda *args: plan(*args))
     check(lambda: left.merge(right, how, **on, broadcast=False), describe, all_hops=[1])
     assert plan.called
 
@@ -384,22 +387,29 @@ def test_slices_of_a_merge_on_levels_give_what_dask_gives(monkeypatch, seed):
     levels, at = pick.choice([["k", "j"], ["j", "k"], ["k"]]), pick.choice([0, 0, 1])
     sides[at] = sides[at].map_partitions(pd.DataFrame.set_index, levels).clear_divisions()
     left, right = sides[:: pick.choice([1, -1])]
-    monkeypatch.setattr(sliced, "memory_limit", lambda: 20_000)
+    monkeypatch.setattr(sizes, "memory_limit", lambda: 20_000)
     merged = left.merge(right, HOWS[seed % 4], on=pick.choice(["k", ["k", "j"]]), broadcast=False)
-    monkeypatch.setattr(sliced, "_Run", run := Mock(wraps=sliced._Run))
+    monkeypatch.setattr(joins, "_Merged", run := Mock(wraps=joins._Merged))
     use = USES[pick.choice(["all", "all", "filtered", "sum"])]
     check(lambda: use(merged), describe, all_hops=[1])
     assert run.called
 
 
-STAGED = pytest.mark.xfail(strict=True, reason="the output of Dask's stages must fit whole")
-
-
-@pytest.mark.parametrize("partitions", [3, pytest.param(34, marks=STAGED)])
+@pytest.mark.parametrize("partitions", [3, 34])
 def test_a_merge_on_a_level_is_sliced(monkeypatch, partitions):
     large = heavy(40_000, "u").repartition(npartitions=partitions).assign(j=0)
     large = large.map_partitions(pd.DataFrame.set_index, ["k", "j"])
     merged = large.clear_divisions().merge(heavy(1, "v"), on="k", broadcast=False)
+    assert largest_merge(monkeypatch, lambda: (merged.u - merged.v).sum()) < MIB / 8
+
+
+@pytest.mark.xfail(strict=True, reason="intervals get their type from which rows there are")
+def test_an_outer_merge_on_intervals_is_sliced(monkeypatch):
+    def with_intervals(part):
+        return part.assign(k=pd.arrays.IntervalArray.from_arrays(part.k, part.k + 1))
+
+    left, right = (e.map_partitions(with_intervals) for e in (heavy(40_000, "u"), heavy(1, "v")))
+    merged = left.merge(right, "outer", on="k", broadcast=False)
     assert largest_merge(monkeypatch, lambda: (merged.u - merged.v).sum()) < MIB / 8
 
 

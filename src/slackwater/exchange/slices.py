@@ -48,7 +48,7 @@ class Side:
         is_alike = found and index == frames.KEPT and len(found.forms) == 1 and not found.samples
         self.is_uniform = bool(is_alike or not found) and not self._pieces.are_mixed()
         self.stored_size, self.rows = len(section), int(self._counts.sum())
-        self.columns = len(meta.columns)
+        self.frame_size = max(self.stored_size, 8 * self.rows * len(meta.columns))
 
     def _rows_in(self, piece: int) -> int:
         runs = Pieces(self._pieces.data, self._pieces.starts[piece : piece + 1]).runs()
@@ -75,7 +75,7 @@ class Side:
         data, starts = self._pieces.data, self._pieces.starts[self._counts > 0]
         is_kept = self._arguments[2] == frames.KEPT
         dtypes, survey = None, self._survey and replace(self._survey, differences=None)
-        ends = _batches(self._counts[self._counts > 0], rows)
+        ends = runs_within(self._counts[self._counts > 0], rows)
         batches = [Pieces(data, starts[start:stop]) for start, stop in ends]
 
         def sources() -> Numbers:
@@ -266,7 +266,7 @@ class Slicing:
         if len(frame) * (self.most_matches() if is_repeated else 1) < 2 * most:
             return iter([frame])
         sizes = self._matches(frame) if is_repeated else np.ones(len(frame), np.intp)
-        return (frame.iloc[start:stop] for start, stop in _batches(sizes, most))
+        return (frame.iloc[start:stop] for start, stop in runs_within(sizes, most))
 
     def _firsts(self, frame: Any) -> Any:
         return frame[~self._keys(frame, self.large).duplicated().to_numpy()]
@@ -312,7 +312,7 @@ class Slicing:
             starts = starts[(np.diff(keys, prepend=-1) != 0) | (keys < 0)]
         sizes = np.add.reduceat(np.append(counts, 1)[keys], starts)
         bounds = np.append(starts, len(order))
-        for start, stop in _batches(sizes, self.rows):
+        for start, stop in runs_within(sizes, self.rows):
             step = slice(bounds[start], bounds[stop])
             other = self.other.iloc[np.unique(rows[step][rows[step] >= 0])]
             picked = (
@@ -377,7 +377,7 @@ def _numbers_in(distinct: Any, keys: Any) -> Numbers:
     return numbers
 
 
-def _batches(sizes: Numbers, most: int) -> Iterator[tuple[int, int]]:
+def runs_within(sizes: Numbers, most: int) -> Iterator[tuple[int, int]]:
     """Runs of items that add up to under twice `most`. A larger item is alone in its run."""
     is_large = sizes > most
     is_first = np.diff((np.cumsum(sizes) - sizes) // most, prepend=-1) > 0

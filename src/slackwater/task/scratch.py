@@ -24,7 +24,7 @@ ALIGNMENT = 64
 
 
 @contextlib.contextmanager
-def _on_disk() -> Iterator[None]:
+def on_disk() -> Iterator[None]:
     try:
         yield
     except OSError as error:
@@ -33,7 +33,7 @@ def _on_disk() -> Iterator[None]:
         raise NoRoomError(f"it needs files in its worker's spill folder: {error}") from None
 
 
-@_on_disk()
+@on_disk()
 def empty(shape: tuple[int, int], dtype: Any) -> Any:
     """As `np.empty`. Objects can only be in memory."""
     if dtype.hasobject or not (size := shape[0] * shape[1] * dtype.itemsize):
@@ -52,11 +52,11 @@ def moved(value: Any) -> Any:
 class Shelf:
     """All values are put on it before any is taken. Those taken outlast `close`."""
 
-    @_on_disk()
+    @on_disk()
     def __init__(self) -> None:
         self._file = _file()
 
-    @_on_disk()
+    @on_disk()
     def put(self, value: Any) -> Callable[[], Any]:
         """Returns the function that takes it."""
         start, stored = self._file.tell(), serialize(value)
@@ -69,13 +69,23 @@ class Shelf:
             self._file.close()
 
     @cached_property
-    @_on_disk()
+    @on_disk()
     def _mapped(self) -> memoryview:
         self._file.flush()
         return memoryview(mmap.mmap(self._file.fileno(), 0))
 
 
+@on_disk()
+def direct_file() -> int:
+    """The descriptor of one that bypasses the page cache, and so takes whole, aligned pages."""
+    return os.open(_folder(), os.O_TMPFILE | os.O_RDWR | os.O_DIRECT, 0o600)
+
+
 def _file() -> IO[bytes]:
+    return tempfile.TemporaryFile(dir=_folder())
+
+
+def _folder() -> str:
     folder = worker.current.local_directory if worker.current else tempfile.gettempdir()
     os.makedirs(folder, exist_ok=True)
-    return tempfile.TemporaryFile(dir=folder)
+    return folder

@@ -7,6 +7,7 @@ that is made from them changes.
 from __future__ import annotations
 
 from collections.abc import Hashable
+from importlib import import_module
 from itertools import accumulate, chain, pairwise
 from operator import getitem
 from typing import Any
@@ -35,6 +36,14 @@ def install(package: Any) -> None:
     divert(package._shuffle.Shuffle._lower, _lower("method"))
     divert(package._merge.Merge._lower, _lower("shuffle_method"))
     divert(package._collection.FrameBase.shuffle, _shuffle)
+    divert(import_module(f"{package.__name__}.io._delayed").FromDelayed._meta.func, _delayed_meta)
+
+
+def _delayed_meta(original: Any, expr: Any) -> Any:
+    from slackwater.dask_compat.batches.reading import meta_of_json
+
+    meta = meta_of_json(expr) if expr.operand("meta") is None and is_on() else None
+    return original(expr) if meta is None else meta
 
 
 def _is_p2p(method: str | None) -> bool:
@@ -68,9 +77,9 @@ def _graph(original: Any, top: Any) -> Any:
 
 
 def _layers(top: Any) -> Layer:
+    from slackwater.dask_compat.batches.planning import Pipelines
     from slackwater.dask_compat.exchanges.files import Files
     from slackwater.dask_compat.exchanges.indexes import with_unused_index
-    from slackwater.dask_compat.exchanges.merges import Merges
     from slackwater.dask_compat.lookups.planning import expressions
 
     exprs = expressions(top)
@@ -80,24 +89,24 @@ def _layers(top: Any) -> Layer:
         exprs, {name for name, expr in shuffles.items() if _is_direct(expr, is_bare=True)}
     )
     sliced = (name for name, each in shuffles.items() if _can_be_sliced(each, name in bare))
-    merges = Merges(exprs, {name: _side(name, name in bare) for name in sliced})
     files = Files(exprs, [shuffles[name] for name in bare & shuffles.keys()])
+    pipelines = Pipelines(exprs, {e: _side(e, e in bare) for e in sliced}, files.layers)
     graph: Layer = {}
     for expr in exprs:
         name, kind = expr._name, type(expr).__name__
         if name in files.layers:
             graph.update(files.layers[name])
-        elif name in merges.sides:
+        elif name in pipelines.sides:
             graph.update(_unopened(expr, name in bare, files.parts))
         elif name in shuffles:
             is_direct = _is_direct(expr, name in bare)
             graph.update(_direct(expr, name in bare, files.parts) if is_direct else _staged(expr))
         elif kind in _REPARTITIONS:
             graph.update(_with_splits_exchanged(expr._layer()))
-        elif bare and any(each._name in bare for each in expr.dependencies()):
-            graph.update(_on_bare(key, task, bare) for key, task in merges.layer(expr).items())
+        elif bare and any(each._name in bare for each in pipelines.inputs_of(expr)):
+            graph.update(_on_bare(key, task, bare) for key, task in pipelines.layer(expr).items())
         elif kind != "_ExprSequence":  # whose layer is its operands' again
-            graph.update(merges.layer(expr))
+            graph.update(pipelines.layer(expr))
     return graph
 
 

@@ -15,10 +15,15 @@ import numpy as np
 import pandas as pd
 from dask.task_spec import TaskRef
 
+from slackwater.dask_compat.batches import sizes
+from slackwater.dask_compat.batches.partitions import Spooled, end_to_end
 from slackwater.exchange import sharing
 from slackwater.exchange.slices import CannotSliceError
 from slackwater.system.linux import trim_heap
 from slackwater.task import scratch
+
+WORKING_BYTES = 48  # that pandas takes for each row,
+COLUMN_BYTES = 24  # and for each row of a column that is put together and totalled
 
 Inputs = dict[Any, Any]  # of a task, by their keys
 
@@ -30,12 +35,25 @@ class Total:
     frame: Any  # the key of that input
     columns: list[Any] | None  # that it totals; None for a series
 
+    def __call__(self, task: Any, values: Inputs) -> Any:
+        """As a cutter. Floats that lie row by row are added in another order, so are left whole."""
+        inputs = {key: values[key] for key in task.dependencies}
+        rows = inputs[self.frame]
+        if not all(type(each) is Spooled for each in inputs.values()):
+            return NotImplemented
+        if rows.in_rows or not any(each.is_on_disk for each in inputs.values()):
+            return NotImplemented
+
+        def slices() -> Iterator[Inputs]:
+            batches = zip(*(each.batches() for each in inputs.values()), strict=True)
+            return (dict(zip(inputs, each, strict=True)) for each in batches)
+
+        width = max(int((sizes.room() / len(rows) - WORKING_BYTES) / COLUMN_BYTES), 1)
+        return self.run(task, slices, width)
+
     def run(self, task: Any, slices: Callable[[], Iterator[Inputs]], width: int) -> Any:
-        """With `width` columns at a time, or None if there are no rows. No slice is empty."""
-        if (inputs := next(slices(), None)) is None:
-            return None
-        first, by = inputs[self.frame].take([0]), task.args[1:]
-        del inputs
+        """With `width` columns at a time. No slice is empty."""
+        first, by = next(slices())[self.frame].take([0]), task.args[1:]
         groups = None
         if by and self.columns and _widen_together(first[self.columns]):
             raise CannotSliceError
@@ -63,7 +81,7 @@ class Total:
             parts.append(_call(task, whole, codes))
             del whole
         result = parts[0]
-        if len(parts) > 1:
+        if len(parts) > 1 or (groups and result.ndim == 2 and len(self.columns or ()) > 1):
             like = _call(task, first[self.columns], None if codes is None else codes[:1])
             labels, result = like.columns, pd.concat(parts, axis=1)
             result = result.iloc[:, result.columns.get_indexer(labels)].set_axis(labels, axis=1)
@@ -137,7 +155,7 @@ def _whole(frames: Iterable[Any], sample: Any, rows: int) -> Any:
     whole = [
         pd.Series(store, dtype=like.dtype, name=like.name, copy=False)
         if isinstance(store, np.ndarray)
-        else pd.concat([store[start] for start in sorted(store)], ignore_index=True)
+        else end_to_end(list(store.values()))
         for store, like in zip(stores, columns(sample), strict=True)
     ]
     if sample.ndim == 1:

@@ -1,0 +1,344 @@
+"""Partitions that are had a batch at a time, and all that makes them equal to Dask's whole ones.
+
+That is more than their values: the class of their index shows in later results, and which columns
+share a block, or lie row by row, shows in the last digits of totals. See `exchange/sharing`.
+"""
+
+from __future__ import annotations
+
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack, closing
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import pandas as pd
+
+from slackwater.dask_compat.batches import sizes
+from slackwater.dask_compat.batches.spool import Spool
+from slackwater.exchange import sharing
+from slackwater.exchange.notes import is_spaced, unspaced
+from slackwater.exchange.slices import CannotSliceError, are_alike
+from slackwater.system.linux import trim_heap
+from slackwater.task import scratch, worker
+
+
+class AgainError(Exception):
+    """A source has found that its earlier batches lacked the whole's types. It now knows better."""
+
+
+class Source(ABC):
+    """Batches which, end to end, are a partition. There is at least one, if only with no rows."""
+
+    @abstractmethod
+    def batches(self) -> Iterator[Any]:
+        """May raise AgainError, or CannotSliceError."""
+
+    def doubled(self, batch: Any) -> Any:
+        """The latest batch's rows, each twice or more, with floats that lie as the whole's do.
+
+        One row does not show that, and a step may leave only one.
+        """
+        return twice(batch, sharing.by_rows(batch) if batch.ndim == 2 else set())
+
+    def close(self) -> None:  # noqa: B027
+        """Its batches are not wanted again."""
+
+
+class Partition(Source):
+    """One that a task may be given in place of a frame."""
+
+    @abstractmethod
+    def whole(self) -> Any: ...
+
+
+@dataclass
+class File(Partition):
+    """One that has yet to be read, and so is small to store."""
+
+    column: Any  # that is taken from its frame, if it is a series
+
+    @abstractmethod
+    def frames(self) -> Iterator[Any]: ...
+
+    @abstractmethod
+    def frame(self) -> Any: ...
+
+    def batches(self) -> Iterator[Any]:
+        return map(self.chosen, self.frames())
+
+    def whole(self) -> Any:
+        return self.chosen(self.frame())
+
+    def chosen(self, frame: Any) -> Any:
+        return frame if self.column is None else frame[self.column]
+
+
+@dataclass(slots=True)
+class Handed:
+    """A partition that the next step takes out, so that it can be freed before that step ends."""
+
+    value: Any
+
+    def take(self) -> Any:
+        value = self.value
+        if worker.task is not None:  # Dask's own schedulers may give it to several
+            del self.value
+        return value
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return whole_of, (self.value,)
+
+
+def whole_of(value: Any) -> Any:
+    return value.whole() if isinstance(value, Partition) else value
+
+
+def twice(batch: Any, in_rows: set[int]) -> Any:
+    batch = batch.take(np.arange(len(batch)).repeat(2))
+    return sharing.laid(batch, in_rows) if batch.ndim == 2 else batch
+
+
+def numbered(batches: Iterable[Any]) -> Iterator[Any]:
+    """With their rows numbered from 0, as one partition's."""
+    count = 0
+    for batch in batches:
+        batch.index = pd.RangeIndex(count, count := count + len(batch), name=batch.index.name)
+        yield batch
+
+
+def end_to_end(pieces: list[Any]) -> Any:
+    """Of a column. Arrow's floats become one chunk, as they are added chunk by chunk."""
+    column = pd.concat(pieces, ignore_index=True)
+    if isinstance(column.dtype, pd.ArrowDtype) and column.dtype.kind == "f":
+        values = column.array.__arrow_array__().combine_chunks()
+        return pd.Series(pd.arrays.ArrowExtensionArray(values), name=column.name, copy=False)
+    return column
+
+
+def first_row(value: Any) -> Any:
+    """A copy, which keeps no more of the value alive."""
+    return value.take(range(min(len(value), 1)))
+
+
+def index_of(value: Any) -> Any:
+    return value if isinstance(value, pd.Index) else value.index
+
+
+class Spacing:
+    """Whether batches' labels, end to end, are a range, or times with a `freq`."""
+
+    def __init__(self) -> None:
+        self.is_even = True
+        self._labels = range(0)
+        self._times: Any = None  # the last
+
+    def add(self, index: Any) -> None:
+        self.is_even &= is_spaced(index)
+        if not (self.is_even and len(index)):
+            return
+        if isinstance(index, pd.RangeIndex):
+            self._extend(range(index.start, index.stop, index.step))
+            return
+        if (last := self._times) is not None:
+            self.is_even = last.freq == index.freq and last[0] + last.freq == index[0]
+        self._times = index[-1:].copy(deep=True)
+
+    def _extend(self, more: range) -> None:
+        if not (labels := self._labels):
+            self._labels = more
+            return
+        step = more[0] - labels[-1]
+        self.is_even = bool(step) and all(len(e) == 1 or e.step == step for e in (labels, more))
+        self._labels = range(labels[0], more[-1] + step, step or 1)
+
+    @property
+    def is_range(self) -> bool:
+        return self.is_even and self._times is None
+
+    def as_range(self, name: Any) -> Any:
+        return pd.RangeIndex.from_range(self._labels, name)
+
+    def with_freq(self, index: Any) -> Any:
+        return type(index)(index, freq=self._times.freq) if self.is_even else index
+
+
+class Spooled(Partition):
+    """A partition whose batches have all been made, and have one type. Stored, it is whole."""
+
+    def __init__(self, spacing: Spacing) -> None:
+        self.spacing = spacing
+        self.sample: Any = None  # with no rows only if no batch has any
+        self.in_rows: set[int] = set()
+        self.counts: list[int] = []  # of the batches that have rows
+        self._spool = Spool()
+        self._layouts: list[tuple[Any, sharing.Groups]] = []  # the distinct ones
+
+    def add(self, batch: Any, shows_layout: bool = True) -> None:
+        """Rows that a filter has dropped may still have set columns apart, and so show a layout."""
+        if self.sample is None or (len(batch) and not self.counts):
+            self.sample = first_row(batch)
+        if len(batch):
+            self._spool.add(batch)
+            self.counts.append(len(batch))
+        if batch.ndim == 2 and shows_layout:
+            groups = sharing.groups_of(batch)
+            if not any(own == groups and are_alike(row, batch) for row, own in self._layouts):
+                self._layouts.append((first_row(batch), groups))
+
+    def __len__(self) -> int:
+        return sum(self.counts)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return whole_of, (self.whole(),)
+
+    @property
+    def size(self) -> int:
+        return self._spool.size
+
+    @property
+    def is_on_disk(self) -> bool:
+        return self._spool.is_on_disk
+
+    @property
+    def groups(self) -> sharing.Groups:
+        first, *others = [e for row, e in self._layouts if are_alike(row, self.sample)] or [[]]
+        for each in others:
+            first = sharing.common(first, each)
+        return first
+
+    def batches(self) -> Iterator[Any]:
+        if not self.counts:
+            yield self._labelled(self.sample.copy())
+        groups = self.groups
+        for batch in self._spool.read(range(len(self.counts))):
+            if batch.ndim == 2 and sharing.groups_of(batch) != groups:
+                batch = sharing.regrouped(batch, groups, self.in_rows)
+            yield self._labelled(sharing.laid(batch, self.in_rows) if batch.ndim == 2 else batch)
+
+    def doubled(self, batch: Any) -> Any:
+        return twice(batch, self.in_rows)
+
+    def whole(self) -> Any:
+        if not self.counts:
+            return next(self.batches())
+        return self._joined(self._spool.read(range(len(self.counts))), len(self), self.spacing)
+
+    def in_runs_of(self, rows: int) -> Iterator[Any]:
+        """Batches of exactly this many rows, but for the last. Their indexes have no spacing."""
+        spacing, batches = Spacing(), self._spool.read(range(len(self.counts)))
+        left: list[Any] = []
+        spacing.is_even = False
+
+        def pieces(count: int) -> Iterator[Any]:
+            while count:
+                batch = left.pop() if left else next(batches)
+                if len(batch) > count:
+                    left.append(batch.iloc[count:])
+                yield (batch := batch.iloc[:count])
+                count -= len(batch)
+
+        for start in range(0, len(self), rows):
+            count = min(rows, len(self) - start)
+            yield self._joined(pieces(count), count, spacing)
+
+    def _labelled(self, batch: Any) -> Any:
+        if self.spacing.is_even:
+            return batch
+        if isinstance(batch, pd.Index):
+            return unspaced(batch)
+        batch.index = unspaced(batch.index)
+        return batch
+
+    def _joined(self, batches: Iterable[Any], rows: int, spacing: Spacing) -> Any:
+        """In files, as far as types allow, unless it is small."""
+        is_large = self.size * rows > sizes.held_bytes() * len(self)
+        sample, like = self.sample, index_of(self.sample)
+        with ExitStack() as stack:
+            shelf = stack.enter_context(closing(scratch.Shelf())) if is_large else None
+            table = _Table(_as_frame(sample), self.groups, self.in_rows, rows, shelf)
+            labels = None if spacing.is_range else _Labels(like, rows, shelf)
+            for batch in batches:
+                table.add(_as_frame(batch))
+                if labels:
+                    labels.add(index_of(batch))
+            index = spacing.with_freq(labels.index()) if labels else spacing.as_range(like.name)
+            if isinstance(sample, pd.Index):
+                return index
+            whole = table.frame().set_axis(index)
+        if sample.ndim == 1:
+            return whole.iloc[:, 0].__finalize__(sample)  # which gives it its name
+        return whole.set_axis(sample.columns, axis=1).__finalize__(sample)
+
+
+def _as_frame(value: Any) -> Any:
+    if isinstance(value, pd.Index):
+        return pd.DataFrame(index=pd.RangeIndex(len(value)))
+    return value.to_frame(0) if value.ndim == 1 else value
+
+
+class _Table:
+    """Columns that are filled batch by batch. With a shelf, they are in files."""
+
+    def __init__(
+        self,
+        like: Any,
+        groups: sharing.Groups,
+        in_rows: set[int],
+        rows: int,
+        shelf: scratch.Shelf | None,
+    ) -> None:
+        dtypes, grouped = list(like.dtypes), {place for group in groups for place in group}
+        plain = (at for at, each in enumerate(dtypes) if isinstance(each, np.dtype))
+        groups = groups + [[at] for at in plain if at not in grouped]
+        empty = scratch.empty if shelf else np.empty
+        self._blocks = sharing.Blocks(groups, dtypes, rows, empty, in_rows)
+        self._pieces: dict[int, list[Callable[[], Any]]] = {
+            at: [] for at in range(len(dtypes)) if at not in self._blocks.shared
+        }
+        self._shelf, self._filled, self._is_blank = shelf, 0, not dtypes
+
+    def add(self, frame: Any) -> None:
+        rows = slice(self._filled, self._filled + len(frame))
+        for place, (_, column) in enumerate(frame.items()):
+            if place in self._pieces:
+                piece = column.reset_index(drop=True)
+                self._pieces[place].append(self._shelf.put(piece) if self._shelf else piece.copy)
+            else:
+                self._blocks.shared[place][rows] = column.to_numpy()
+        self._filled = rows.stop
+
+    def frame(self) -> Any:
+        """Arrow's pieces stay where they are."""
+        for place in list(self._pieces):
+            column = end_to_end([take() for take in self._pieces.pop(place)])
+            if self._shelf and not isinstance(column.array, pd.arrays.ArrowExtensionArray):
+                column = scratch.moved(column)
+                trim_heap()  # or malloc would keep the memory of them all
+            self._blocks.put(place, column)
+        return pd.DataFrame(index=range(self._filled)) if self._is_blank else self._blocks.frame()
+
+
+class _Labels:
+    """Joined as columns, since `append` would look through objects for another type."""
+
+    def __init__(self, like: Any, rows: int, shelf: scratch.Shelf | None) -> None:
+        self._like = like
+        self._table = _Table(self._columns(like), [], set(), rows, shelf)
+
+    def _columns(self, index: Any) -> Any:
+        if not isinstance(index, pd.MultiIndex):
+            return pd.Series(index.array, dtype=index.dtype, copy=False).to_frame()
+        if not all(map(pd.Index.equals, index.levels, self._like.levels)):
+            raise CannotSliceError
+        return pd.DataFrame(dict(enumerate(index.codes)))
+
+    def add(self, index: Any) -> None:
+        self._table.add(self._columns(index))
+
+    def index(self) -> Any:
+        like, columns = self._like, [each for _, each in self._table.frame().items()]
+        if isinstance(like, pd.MultiIndex):
+            return pd.MultiIndex(like.levels, columns, names=like.names, verify_integrity=False)
+        return pd.Index(columns[0].array, like.dtype, False, like.name, tupleize_cols=False)

@@ -1,0 +1,232 @@
+"""Runs some of Dask's tasks as one: whole if their rows fit, and otherwise batch by batch."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from dataclasses import dataclass
+from enum import IntEnum
+from operator import attrgetter
+from typing import Any
+
+import pandas as pd
+
+from slackwater.dask_compat.batches.partitions import (
+    AgainError,
+    File,
+    Handed,
+    Source,
+    Spacing,
+    Spooled,
+    first_row,
+    index_of,
+    whole_of,
+)
+from slackwater.exchange import sharing
+from slackwater.exchange.notes import is_spaced
+from slackwater.exchange.slices import CannotSliceError, Side, are_alike
+from slackwater.task.data.outputs import NoRoomError
+from slackwater.task.worker import let_go_of_inputs
+
+Values = dict[Any, Any]  # by their keys
+# Given a task and its inputs, of which some may be `Spooled`, it gives the task's result or a
+# `Source` of that. It gives NotImplemented, or raises CannotSliceError, to leave the task whole.
+Cutter = Callable[[Any, Values], Any]
+
+_dependencies = attrgetter("dependencies")
+
+
+class Labels(IntEnum):
+    """What a step that works row by row does with its rows' labels."""
+
+    KEPT = 0
+    NUMBERED = 1  # from 0
+    REPLACED = 2  # by columns
+
+
+@dataclass(slots=True, eq=False)
+class Pipeline:
+    """The function of its tasks. Its keys are those of the first partition."""
+
+    inputs: list[Any]  # the keys of its arguments
+    tasks: dict[Any, Any]  # each after those that it takes
+    by_row: dict[Any, Labels]
+    cutters: dict[Any, Cutter]
+    may_spool: bool = False  # its result, since the only user can take a `Spooled`
+
+    def __call__(self, *arguments: Any) -> Any:
+        if self.may_spool and any(isinstance(each, File | _Deferred) for each in arguments):
+            return _Deferred(self, arguments)
+        return self.run(arguments)
+
+    def run(self, arguments: tuple[Any, ...]) -> Any:
+        values = dict(zip(self.inputs, map(taken, arguments), strict=True))
+        left = dict(self.tasks)
+        last = next(reversed(left))
+        for key in self.inputs:
+            if isinstance(values[key], Source):
+                try:
+                    self._run_batches(key, values[key], values, left, last)
+                except CannotSliceError:
+                    values[key] = values[key].whole()
+        while left:
+            key = next(iter(left))
+            self._run(key, left.pop(key), values, left, last)
+            for each in values.keys() - {last}.union(*map(_dependencies, left.values())):
+                del values[each]
+        return values[last] if self.may_spool else whole_of(values[last])
+
+    def _run(self, key: Any, task: Any, values: Values, left: Values, last: Any) -> None:
+        if cutter := self.cutters.get(key):
+            with suppress(CannotSliceError):
+                if isinstance(made := cutter(task, values), Source):
+                    return self._run_batches(key, made, values, left, last)
+                if made is not NotImplemented:
+                    values[key] = made
+                    return None
+        for each in task.dependencies:
+            if type(values[each]) is Side:
+                values[each] = values[each].whole()
+                let_go_of_inputs()
+            values[each] = whole_of(values[each])
+        values[key] = task(values)
+        return None
+
+    def _run_batches(
+        self, key: Any, source: Source, values: Values, left: Values, last: Any
+    ) -> None:
+        """Takes from `left` the steps that can follow the source. Adds what the rest will take."""
+        unlike: set[Any] = set()
+        while True:
+            steps = self._following(key, left, unlike, values)
+            rest = (task for each, task in left.items() if each not in steps)
+            used = {last}.union(*(task.dependencies for task in rest))
+            wanted = [each for each in (key, *steps) if each in used]
+            if type(source) is Spooled and not steps:
+                values[key] = source
+                return
+            try:
+                values |= _Pass(source, key, steps, self.by_row, values).spooled(wanted)
+            except _UnlikeError as error:
+                unlike.add(error.key)
+            except AgainError:
+                continue
+            else:
+                break
+        for each in steps:
+            del left[each]
+        source.close()
+
+    def _following(self, key: Any, left: Values, unlike: set[Any], values: Values) -> Values:
+        """A step may also take single values, which were made before."""
+        steps: Values = {}
+        for each, task in left.items():
+            if each in self.by_row and each not in unlike:
+                rows = {other for other in task.dependencies if other == key or other in steps}
+                others = task.dependencies - rows
+                if rows and all(e in self.inputs and e in values for e in others):
+                    steps[each] = task
+        return steps
+
+
+@dataclass(slots=True)
+class _Deferred:
+    """Is left to its user, which may be another task, so that a file's rows are never stored."""
+
+    pipeline: Pipeline
+    arguments: tuple[Any, ...]
+
+
+def taken(argument: Any) -> Any:
+    """A frame or a `Partition`, from what a reading or a pipeline gave."""
+    if type(argument) is _Deferred:
+        return argument.pipeline.run(argument.arguments)
+    return argument.take() if type(argument) is Handed else argument
+
+
+class _UnlikeError(Exception):
+    """A step's batches would not add up to its whole, so it must run on that."""
+
+    def __init__(self, key: Any) -> None:
+        self.key = key
+
+
+class _Pass:
+    """One run of a source's batches through the steps."""
+
+    def __init__(
+        self, source: Source, key: Any, steps: Values, labels: dict[Any, Labels], given: Values
+    ) -> None:
+        self._source, self._key, self._steps, self._labels = source, key, steps, labels
+        self._given = {e: given.get(e) for task in steps.values() for e in task.dependencies}
+        self._spacings = {each: Spacing() for each in (key, *steps)}
+        self._samples: Values = {}
+        self._counts = dict.fromkeys(steps, 0)
+        self._may_be_ranges = {each for each in steps if labels[each] is Labels.REPLACED}
+
+    def spooled(self, wanted: Iterable[Any]) -> dict[Any, Spooled]:
+        spooled = {key: Spooled(self._spacings[key]) for key in wanted}
+        for batch in self._source.batches():
+            values, doubled = self._values(batch), None
+            for key, each in spooled.items():
+                value = values[key]
+                if len(value) and not each.counts and _has_floats_together(value):
+                    doubled = doubled or self._values(self._source.doubled(batch), is_noted=False)
+                    each.in_rows = sharing.by_rows(doubled[key])
+                each.add(value, shows_layout=len(batch) > 0)
+            del batch, values, doubled, value
+        for key, task in self._steps.items():
+            if key in self._may_be_ranges:
+                raise _UnlikeError(key)
+            inputs = (self._spacings[each] for each in task.dependencies if each in self._spacings)
+            if self._labels[key] is not Labels.NUMBERED:
+                self._spacings[key].is_even &= all(each.is_even for each in inputs)
+        return spooled
+
+    def _values(self, batch: Any, is_noted: bool = True) -> Values:
+        values = self._given | {self._key: batch}
+        if is_noted and len(batch):
+            if not self._is_as_before(self._key, batch):
+                raise CannotSliceError
+            self._spacings[self._key].add(index_of(batch))
+        for key, task in self._steps.items():
+            try:
+                values[key] = task(values)
+            except (MemoryError, NoRoomError):
+                raise
+            except Exception:  # pandas may refuse a batch, if it has only nulls, but not the whole
+                raise _UnlikeError(key) from None
+            if is_noted and len(batch):
+                self._note(key, values[key], batch)
+        return values
+
+    def _note(self, key: Any, value: Any, batch: Any) -> None:
+        start = self._counts[key]
+        self._counts[key] += len(value)
+        if self._labels[key] is Labels.NUMBERED:
+            value.index = pd.RangeIndex(start, start + len(value))
+        index = index_of(value)
+        if len(index) > 1 and not is_spaced(index):
+            self._may_be_ranges.discard(key)
+        self._spacings[key].add(index)
+        # Which `freq` a filter leaves depends on all of its rows.
+        is_thinned = len(value) < len(batch) and getattr(index_of(batch), "freq", None) is not None
+        if is_thinned or (len(value) and not self._is_as_before(key, value)):
+            raise _UnlikeError(key)
+
+    def _is_as_before(self, key: Any, value: Any) -> bool:
+        if key not in self._samples:
+            self._samples[key] = first_row(value)
+        sample = self._samples[key]
+        if isinstance(value, pd.Index):
+            value, sample = (pd.DataFrame(index=each) for each in (value, sample))
+        if type(value.index) is type(sample.index) is pd.MultiIndex:
+            if not all(map(pd.Index.identical, value.index.levels, sample.index.levels)):
+                return False
+            value, sample = (each.reset_index(drop=True) for each in (value, sample))
+        return are_alike(value, sample)
+
+
+def _has_floats_together(value: Any) -> bool:
+    groups = sharing.groups_of(value) if value.ndim == 2 else []
+    return any(value.dtypes.iloc[group[0]].kind in "fc" for group in groups)

@@ -1,0 +1,30 @@
+"""How much of its worker's cap a task's rows may take."""
+
+from __future__ import annotations
+
+from typing import Any
+
+from slackwater.config.limits import MIB
+from slackwater.task.worker import memory_limit
+
+MOST_WHOLE = 0.6  # for work that is not cut, at its peak
+BATCH = 1 / 24
+MOST_BATCH = 32 * MIB  # larger ones are no faster
+MOST_HELD = 1 / 12  # for what is put together, or waits, in memory and not in files
+
+
+def room() -> float:
+    return MOST_WHOLE * memory_limit()
+
+
+def batch_bytes() -> int:
+    return int(min(BATCH * memory_limit(), MOST_BATCH))
+
+
+def held_bytes() -> float:
+    return MOST_HELD * memory_limit()
+
+
+def bytes_of(value: Any) -> int:
+    """Of a frame or a series, as a copy of its rows would take. That shares their objects."""
+    return int(value.index.nbytes + sum(each.values.nbytes for each in value._mgr.blocks))

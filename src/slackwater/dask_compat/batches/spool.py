@@ -1,0 +1,109 @@
+"""Values that wait to be read again: in memory while they are few, and then on the worker's disk.
+
+The file bypasses the page cache, so that a spool takes no memory which the cap doesn't count. One
+value is written, or read ahead, while the task works on the next.
+"""
+
+from __future__ import annotations
+
+import os
+import weakref
+from collections import deque
+from collections.abc import Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any
+
+import numpy as np
+
+from slackwater.config.limits import PAGE
+from slackwater.dask_compat.batches import sizes
+from slackwater.serialization import deserialize, serialize
+from slackwater.task import scratch
+from slackwater.task.data.outputs import write_all
+
+
+class Spool:
+    """Its file goes with the last reference to it."""
+
+    def __init__(self) -> None:
+        self.size = 0
+        self._spans: list[tuple[int, int]] = []  # each value's offset and length
+        self._held: dict[int, memoryview] = {}  # by offset, until they are written
+        self._writing: deque[tuple[Future[None], int]] = deque()
+        self._descriptor: int | None = None
+        self._thread = ThreadPoolExecutor(1)  # which starts with its first call
+
+    @property
+    def is_on_disk(self) -> bool:
+        return self._descriptor is not None
+
+    def add(self, value: Any) -> int:
+        """Returns its number. It is copied, so that no larger array stays alive for its sake."""
+        stored, at = serialize(value), 0
+        pages = self._held[self.size] = _pages(stored.size)
+        for part in stored.parts:
+            pages[at : (at := at + len(part))] = part
+        self._spans.append((self.size, stored.size))
+        self.size += len(pages)
+        if self.is_on_disk or self.size > sizes.held_bytes():
+            self._write_held()
+        return len(self._spans) - 1
+
+    def read(self, numbers: Iterable[int]) -> Iterator[Any]:
+        if not self.is_on_disk:
+            for offset, size in map(self._spans.__getitem__, numbers):
+                yield deserialize(self._held[offset][:size], copy=True)
+            return
+        self._wait(0)
+        coming: deque[Future[memoryview]] = deque()
+        for number in numbers:
+            coming.append(self._thread.submit(self._read, *self._spans[number]))
+            if len(coming) > 1:
+                yield deserialize(coming.popleft().result())
+        if coming:
+            yield deserialize(coming.popleft().result())
+
+    def _write_held(self) -> None:
+        if self._descriptor is None:
+            self._descriptor = scratch.direct_file()
+            weakref.finalize(self, _close, self._thread, self._descriptor)
+        start = next(iter(self._held))
+        writing = self._thread.submit(_write, self._descriptor, start, [*self._held.values()])
+        self._writing.append((writing, start))
+        self._held.clear()
+        self._wait(max(sizes.batch_bytes(), self.size - start))
+
+    def _wait(self, most_unwritten: int) -> None:
+        while self._writing and self.size - self._writing[0][1] > most_unwritten:
+            self._writing.popleft()[0].result()
+
+    @scratch.on_disk()
+    def _read(self, offset: int, size: int) -> memoryview:
+        assert self._descriptor is not None
+        pages, done = _pages(size), 0
+        while done < size:
+            if not (count := os.preadv(self._descriptor, [pages[done:]], offset + done)):
+                raise OSError("a file has become shorter")
+            done += count
+        return pages[:size]
+
+
+def _pages(size: int) -> memoryview:
+    """From the heap, which has them ready, unlike a new mapping."""
+    size += -size % PAGE
+    loose = np.empty(size + PAGE, np.uint8)
+    return loose[-loose.ctypes.data % PAGE :][:size].data
+
+
+@scratch.on_disk()
+def _write(descriptor: int, offset: int, parts: list[memoryview]) -> None:
+    write_all(descriptor, offset, parts)
+
+
+def _close(thread: ThreadPoolExecutor, descriptor: int) -> None:
+    """After any write that is under way, or that could land in the next file to be opened."""
+    try:
+        thread.submit(os.close, descriptor)
+    except RuntimeError:  # Python is exiting
+        return
+    thread.shutdown(wait=False)

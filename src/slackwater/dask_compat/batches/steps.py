@@ -1,0 +1,141 @@
+"""Which of Dask's expressions can run on a batch of their input's rows, or of its columns."""
+
+from __future__ import annotations
+
+from typing import Any
+
+import numpy as np
+import pandas as pd
+from dask.dataframe.dask_expr import _accessor, _expr, _groupby, _reductions, _shuffle
+from dask.utils import methodcaller
+from pandas.api.types import is_list_like, is_scalar
+from pandas.core.computation import expressions
+
+from slackwater.dask_compat.batches.pipeline import Labels
+from slackwater.dask_compat.exchanges.indexes import are_columns
+from slackwater.dask_compat.exchanges.totals import Total
+
+# Each row of their results depends on that row alone, provided that batches' types agree.
+_BY_ROW = (
+    *(_expr.Projection, _expr.Assign, _expr.Drop, _expr.RenameFrame, _expr.RenameSeries),
+    *(_expr.ToFrame, _expr.Filter, _expr.DropnaFrame, _expr.DropnaSeries, _expr.Fillna),
+    *(_expr.Where, _expr.Mask, _expr.Binop, _expr.Unaryop, _expr.IsNa, _expr.NotNull, _expr.Isin),
+    *(_expr.Between, _expr.Abs, _expr.Round, _expr.Clip, _expr.ArrowStringConversion),
+    *(_expr.ColumnsSetter, _expr.RenameAxis, _expr.ClearDivisions, _expr.ToTimedelta),
+)
+_SOMETIMES = _accessor.PropertyMap, _accessor.FunctionMap, _expr.AsType, _expr.ToDatetime, _expr.Map
+FILTERS = _expr.Filter, _expr.DropnaFrame, _expr.DropnaSeries
+# Functions whose result for one row depends on the others, or on its place among them.
+_ACROSS_ROWS = ("cat", "extractall", "get_dummies", "repeat", "tz_localize", "to_period")
+_INTO_COLUMNS = ("split", "rsplit", "partition", "rpartition")
+_WHOLE_OPERANDS = np.ndarray, pd.Series, pd.DataFrame, pd.Index  # matched with a partition's rows
+# Their first steps treat each column apart.
+_TOTALS = (
+    *(_reductions.Sum, _reductions.Prod, _reductions.Min, _reductions.Max, _reductions.Count),
+    *(_reductions.Any, _reductions.All),
+)
+_GROUP_TOTALS = (
+    *(_groupby.Sum, _groupby.Prod, _groupby.Min, _groupby.Max, _groupby.Count, _groupby.Size),
+    *(_groupby.First, _groupby.Last, _groupby.Mean, _groupby.Var, _groupby.Std),
+    _groupby.DecomposableGroupbyAggregation,
+)
+
+
+def labels_of(expr: Any) -> Labels | None:
+    """None unless it works row by row."""
+    kind = type(expr)
+    if kind is _expr.ResetIndex:
+        return Labels.NUMBERED
+    if kind is _shuffle._SetIndexPost:
+        is_one = is_scalar(expr.set_name) and are_columns(expr.set_name, expr.frame)
+        return Labels.REPLACED if is_one and expr._meta.index.dtype != object else None
+    return Labels.KEPT if _is_by_row(expr) else None
+
+
+def _is_by_row(expr: Any) -> bool:
+    kind: Any = type(expr)
+    if kind is _expr.Index:
+        return True
+    if {*_BY_ROW, *_SOMETIMES}.isdisjoint(kind.__mro__):
+        return False
+    if not isinstance(expr._meta, pd.DataFrame | pd.Series):
+        return False
+    if kind is _accessor.PropertyMap:
+        return bool(expr.accessor == "dt")
+    if kind is _accessor.FunctionMap:
+        given = *expr.operand("args"), *expr.operand("kwargs").values()
+        is_across = expr.attr in _ACROSS_ROWS or (expr.attr in _INTO_COLUMNS and expr.ndim == 2)
+        is_across |= "infer" in [each for each in given if type(each) is str]  # of a clock's change
+        return expr.accessor in ("str", "dt") and not is_across and _are_plain(given)
+    if kind is _expr.AsType:  # how a time is written as text depends on the other times
+        was, now = (each._meta for each in (expr.frame, expr))
+        dtypes = zip(was.dtypes, now.dtypes, strict=True) if was.ndim == 2 else None
+        return all(_is_cast_by_row(*each) for each in dtypes or [(was.dtype, now.dtype)])
+    if kind is _expr.ToDatetime:  # the format would be taken from the first
+        return bool((expr.operand("kwargs") or {}).get("format"))
+    if kind is _expr.Map:
+        return expr.ndim == 1 and type(expr.operand("arg")) is dict
+    if isinstance(expr, _expr.RenameSeries) and not is_scalar(expr.operand("index")):
+        return False  # it changes the labels
+    if isinstance(expr, _expr.Binop) and not _is_as_numexpr_does_it(expr):
+        return False
+    return isinstance(expr, _BY_ROW) and _are_plain(expr.operands)
+
+
+def _are_plain(operands: Any) -> bool:
+    return not any(callable(each) or isinstance(each, _WHOLE_OPERANDS) for each in operands)
+
+
+def _is_cast_by_row(was: Any, now: Any) -> bool:
+    is_written = isinstance(now, pd.StringDtype) and was.kind in "biu"
+    return bool(was == now or now.kind in "biuf" or is_written)
+
+
+def _is_as_numexpr_does_it(expr: Any) -> bool:
+    """That takes only long columns. It rounds powers otherwise, and widens short numbers."""
+    metas = (each._meta for each in expr.dependencies() if expressions.USE_NUMEXPR and each.ndim)
+    dtypes = (each for meta in metas for each in (meta.dtypes if meta.ndim == 2 else [meta.dtype]))
+    has_short = any(each.kind in "iuf" and each.itemsize < 8 for each in dtypes)
+    return "pow" not in expr._name and not has_short
+
+
+def is_total(expr: Any) -> bool:
+    """pandas leaves a column out if it is in the same memory as a series that is grouped by."""
+    if not isinstance(expr, _groupby.GroupByChunk):
+        return isinstance(expr, _reductions.Chunk)
+    series = (each._meta for each in expr.by if isinstance(each, _expr.Expr))
+    names = (getattr(each, "name", None) for each in series)
+    return expr.frame.ndim == 1 or set(expr.frame.columns).isdisjoint(names)
+
+
+def by_columns(expr: Any) -> Total | None:
+    """None if it must take its input whole."""
+    meta, options, key = expr.frame._meta, expr.chunk_kwargs or {}, (expr.frame._name, 0)
+    if not isinstance(meta, pd.DataFrame | pd.Series):
+        return None
+    labels = list(meta.columns) if meta.ndim == 2 else []
+    if len(set(labels)) < len(labels) or not all(map(is_scalar, labels)):
+        return None
+    if expr.kind in _TOTALS and options.get("axis", 0) == 0:
+        dtypes = meta.dtypes if meta.ndim == 2 else [meta.dtype]
+        are_numbers = all(isinstance(each, np.dtype) and each.kind in "iuf" for each in dtypes)
+        return Total(key, labels if meta.ndim == 2 else None) if are_numbers else None
+    if expr.kind not in _GROUP_TOTALS:
+        return None
+    by = [getattr(each, "_meta", each) for each in expr.by]
+    by = [each for each in by if not isinstance(each, pd.Series)]
+    steps = [own for _, _, own in options.get("funcs", ())]
+    if not all(is_scalar(each) and each in labels for each in by) or not all(
+        isinstance(each["func"], methodcaller) for each in steps if "func" in each
+    ):
+        return None  # a user's function could look at the keys
+    if meta.ndim == 1:
+        return Total(key, None)
+    if steps:
+        columns = list(dict.fromkeys(each["column"] for each in steps))
+    elif (chosen := options.get("columns")) is not None:
+        columns = list(chosen) if is_list_like(chosen) else [chosen]
+    else:
+        columns = [each for each in labels if each not in by]
+    fits_together = len(columns) < 2 or (expr.ndim == 2 and expr._meta.columns.is_unique)
+    return Total(key, columns) if fits_together and set(columns) <= set(labels) else None
