@@ -8,12 +8,57 @@ slots, a worker capped at 1,024 MiB held 2,060.
 
 ## The rule today
 
+No hook runs more than once on a worker unless `scope = "process"` asks for it. A plugin with no scope that has
+anything a fork can't inherit (a teardown, a thread, a connection) is *tied* to the process that set it up, and that
+process runs the tasks, one at a time. This is Dask's own model, so there is nothing left to guess.
+
+Three rules before it each chose which processes run the hooks, and each was silently wrong on some plugin. The
+trouble was the question: several copies of an object can't be made to act as one.
+
+| Option | Verdict |
+|---|---|
+| One teardown in the parent, and fail a task that changes its copy | No check sees a change in a native object or a library's globals. It also fails every plugin that collects rows |
+| Send only the tasks that reach the plugin to its process | A task reaches it through patches, log handlers and globals as well as `get_worker`, and may have had an effect by then |
+| One task process of its own, which the parent knows nothing of | `client.run` would not see the rows, and replacing that process would tear down during a job |
+| Refuse a teardown with no scope | Exact and shortest, but stops programs that work on Dask and on 0.5 |
+| Run the tasks in the parent | Built |
+
+`tests/cluster/dask_plugins.py` has 15 plugins, and one program that records all that can be learnt of each. It is run on
+dask.distributed and here, and the records must be equal.
+All 15 are. Release 0.5 matched on 3, raised on 7, and differed silently on 5: one in its rows, one in its tasks' values,
+and three in how often the hooks ran or what `client.run` saw.
+
+The cost is the slots. `benchmarks/plugin_scopes.py` has a model of 400 MiB, one worker with four slots, and a busy machine.
+
+| Three runs each, in turn | 60 tasks of 0.1 s | 3,000 empty tasks |
+|---|---|---|
+| No teardown | 1.59 to 1.72 s | 0.30 to 0.86 s |
+| A teardown, and `scope = "worker"` | 1.60 to 1.63 s | 0.33 to 0.41 s |
+| A teardown and no scope, on 0.5 | 1.59 to 1.69 s | 0.35 to 0.83 s |
+| The same, tied | 6.13 to 6.20 s | 1.99 to 3.56 s |
+
+So `register_plugin` logs how to get them back. Other costs:
+
+- Large shared inputs are loaded for each task, since a process that keeps one must be free to end.
+- A task that waits for its child can't lend its process. The child goes to another worker, or fails by name.
+- `client.run` [waits for the running task](bugs/tied-plugin-holds-up-a-call.md).
+- If the parent dies, a fork of the template can't take its place: it would lack the threads, and hold rows that may have
+  been saved since. So the worker's set-up starts afresh, as under Dask's nanny.
+
+This deleted the search for names and draws, the teardown of copies, the spool's special case, removals that were put off,
+and the tracing of which servers a teardown talks to. The digest of `task/plugins/rows.py` now only decides whether a lost
+teardown raises or warns, and whether a teardown under `scope = "process"` claims its files.
+
+The wrong guess was that a parent could take a task as any process does. One that was still forking
+[was not watched](bugs/parents-first-task-is-not-watched.md).
+
+## The rule before it
+
 Release 0.5's rule, below, read the teardown's bytecode and skipped attributes named as caches. It
-[lost 40 rows of 40](bugs/rows-depend-on-a-name.md) to a list called `write_cache`. Now a plugin is inherited, and a task
-process whose tasks may have changed its copy tears that down too. So no row depends on a guess. A set-up is
-repeated only for what it was seen to do: it left a thread, a connection or a native writer, or it left an
-empty container beside a name that differs between processes. Merely asking for one, as for a log, repeated too many. Any other would come out
-the same, so inheriting it loses nothing.
+[lost 40 rows of 40](bugs/rows-depend-on-a-name.md) to a list called `write_cache`. Next a plugin was inherited, and a task
+process whose tasks might have changed its copy [tore that down too](bugs/teardown-of-a-copy-repeats-its-effects.md). A set-up
+[was repeated](bugs/repeat-runs-on-its-parents-state.md) if it left a thread, a connection or a native writer, or an empty
+container beside a name that differs between processes.
 
 ### The simpler rule that lost
 
@@ -22,7 +67,6 @@ it declared `scope = "worker"`. It saved the rows of most plugins that collect t
 But an independent test wrote 22 plugins whose teardown only prints. Release 0.5 was right on all, and this rule
 silently wrong on 17. A repeat applied a change twice, undid a later `client.run`, or looked its suffixed name up in
 vain. Fixes for lists and variables left 15. A repeat runs on top of its parent's state, so that list has no end.
-All 22 are right now.
 
 It was costly too. This model is 400 MiB, takes 1 s to load and has a teardown, with four slots and 200 tasks
 of 0.1 s. Three runs each, in turn, on a busy machine. Memory is the whole local cluster's.
@@ -32,11 +76,11 @@ of 0.1 s. Three runs each, in turn, on a busy machine. Memory is the whole local
 | 0.5, which shared it | 5.2 to 5.4 | 566 |
 | Repeated, cap of 4 GiB | 6.5 to 7.5 | 1,862 |
 | Repeated, cap of 1 GiB: two slots fit | 11.8 to 13.1 | 1,000 |
-| Today | 5.4 to 5.7 | 573 |
+| Inherited | 5.4 to 5.7 | 573 |
 
 ### What stayed
 
-The plan was to delete every check along with the guess. These stayed, since each loss was silent without them:
+The plan was to delete every check along with the guess. These stayed at the time, since each loss was silent without them:
 
 | Kept | Without it |
 |---|---|
