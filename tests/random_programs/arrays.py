@@ -83,6 +83,7 @@ def write(w):
         line = w.one(
             f"see({x}.compute())",
             f"see(dask.compute({x}, {w.choice(made)}.sum()))",
+            f"see(gathered({x}))",
             f"see(dask.compute(*{x}.to_delayed().ravel()))",
             f"see(da.{w.one('nansum', 'nanstd')}({x}, axis={w.one(0, -1, None)}).compute())",
             f"{stored}); see(files({path}, SO))",

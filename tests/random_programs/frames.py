@@ -208,6 +208,7 @@ class _Program:
         w = self.w
         steps = [self.merged] * 7 + [self.looked_up] * 3 + [self.filtered, self.assigned] * 2
         steps += [self.persisted, self.totals, self.indexed, self.moved, self.mapped, self.other]
+        steps += [self.mapped, self.windowed] * (not self.is_large)
         for _ in range(3):
             frame = self.frames[-1] if w.chance(0.85) else w.choice(self.frames)
             if name := self.attempt(w.choice(steps), frame):
@@ -349,11 +350,34 @@ class _Program:
         )
 
     def mapped(self, frame):
-        return self.w.one(
+        w = self.w
+        if w.chance(0.3):
+            other = self.lookup()
+            if self.pairs(frame, other) > MOST_ROWS[w.size]:
+                raise IndexError
+            if not isinstance(w.names[other], pd.DataFrame):
+                other += ".repartition(npartitions=1)"
+            return f"{frame}.map_partitions(joined, {other}, 'k', align_dataframes=False)"
+        return w.one(
             f"{frame}.map_partitions(overwrite, meta={frame}._meta, enforce_metadata=False)",
             f"{frame}.map_partitions(overwrite)",
             f"{frame}.map_partitions(numbered)",
-            f"{frame}.map_partitions(lambda part, n: part.iloc[::n], {self.w.one(-1, 2)})",
+            f"{frame}.map_partitions(lambda part, n: part.iloc[::n], {w.one(-1, 2)})",
+            f"{frame}.map_partitions(lambda part, n: part.assign(n=n), {frame}.k.count())",
+        )
+
+    def windowed(self, frame):
+        w, number = self.w, self.of(frame, "iuf")
+        group = f"{frame}.groupby({self.key(frame)!r})"
+        marks = w.names[frame].divisions
+        return w.one(
+            f"{frame}.assign(y={frame}[{number!r}].rolling(3, min_periods=1).mean())",
+            f"{frame}.map_overlap(lambda part: part.shift(1), 1, 0)",
+            f"{group}[{number!r}].transform('sum', meta=('y', 'f8')).to_frame('y')",
+            f"{group}[{number!r}].{w.one('cumsum', 'cumcount', 'shift')}().to_frame('y')",
+            f"{frame}.loc[{frame}.divisions[{w.randrange(len(marks))}] :]",
+            f"{frame}.categorize(['j']).pivot_table('k', 'j', {number!r}, 'sum')",
+            f"dd.get_dummies({frame}.categorize(['j']), columns=['j'])",
         )
 
     def other(self, frame):
@@ -375,11 +399,13 @@ class _Program:
         w = self.w
         frame = self.frames[-1] if w.chance(0.85) else w.choice(self.frames + self.tables)
         with contextlib.suppress(IndexError):
-            w.add(w.one(self.rows_of, self.rows_of, self.summary, self.written)(frame))
+            ways = [self.rows_of, self.rows_of, self.summary, self.written] * 3
+            w.add(w.one(*ways, self.rewritten)(frame))
 
     def rows_of(self, frame):
         return self.w.one(
             f"see({frame}.compute())",
+            f"see(gathered({frame}))",
             f"see(dask.compute(*{frame}.to_delayed()))",
             f"see(dask.compute(*{frame}.persist().to_delayed()))",
             f"see(dask.compute({frame}, {self.w.choice(self.frames + self.tables)}))",
@@ -419,3 +445,17 @@ class _Program:
             f"to_json({path} + '/*.json', storage_options=SO)",
         )
         return f"{frame}.{text}; see(files({path}, SO))"
+
+    def rewritten(self, frame):
+        """A reader must see what the latest write left."""
+        w, path = self.w, f"OUT + '/{self.w.name('o')}'"
+        if w.chance(0.3):
+            write, again = f"to_csv({path} + '/*.csv', storage_options=SO", ""
+            read = f"dd.read_csv({path} + '/*.csv', storage_options=SO, dtype='str')"
+        else:
+            write = f"to_parquet({path}, storage_options=SO"
+            again = w.one("", ", overwrite=True", ", append=True, ignore_divisions=True")
+            read = f"dd.read_parquet({path}, storage_options=SO)"
+        seen = f"see({read}.compute())"
+        changed = f"{frame}.map_partitions(lambda part: part.iloc[::-1])"
+        return f"{frame}.{write}); {seen}; {changed}.{write}{again}); {seen}"

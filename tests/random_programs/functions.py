@@ -2,6 +2,7 @@
 
 import os
 
+import dask
 import fsspec
 import numpy as np
 import pandas as pd
@@ -44,6 +45,12 @@ def joined(part, other, key):
 
 def placed(block, block_info=None):
     return block + (sum(block_info[0]["chunk-location"]) if block_info else 0)
+
+
+def gathered(collection):
+    """By way of a future, if there is a cluster."""
+    client = getattr(dask.base.get_scheduler(), "__self__", None)
+    return client.compute(collection).result() if client else collection.compute()
 
 
 def files(path, storage):

@@ -80,7 +80,7 @@ class Writer(random.Random):
         return self.choice(choices)
 
     def some(self, choices, most=3):
-        return self.sample(list(choices), self.randint(1, min(most, len(choices))))
+        return self.sample(list(choices), min(self.randint(1, most), len(choices)))
 
     def options(self, share=0.25, **choices):
         """Some keywords, each with one of its values, as text that follows an argument."""
