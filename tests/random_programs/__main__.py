@@ -31,6 +31,7 @@ def parse():
     parser.add_argument("--size", default="small", choices=["small", "wide", "large"])
     parser.add_argument("--cap", help="each worker's; by default, another for every 25 programs")
     parser.add_argument("--s3", help="the URL of a server of your own, with a bucket 'bucket'")
+    parser.add_argument("--set", nargs="*", default=[], help="constants, as MODULE.NAME=VALUE")
     parser.add_argument("--found", type=Path, default=Path("found"))
     parser.add_argument("--shrink", action="store_true", help="shorten each program that differs")
     parser.add_argument("--verbose", action="store_true", help="print lines, and their seconds")
@@ -113,14 +114,17 @@ def main():
                 pick = random.Random(name)
                 cap = options.cap or pick.choice(["448MiB", "512MiB", "768MiB", "2GiB"])
                 shape = {"n_workers": pick.randint(1, 2), "threads_per_worker": pick.randint(1, 2)}
-                clients.enter_context(Client(memory_limit=cap, **shape))
+                client = clients.enter_context(Client(memory_limit=cap, **shape))
+                if options.set:
+                    running.change(options.set)
+                    client.run(running.change, options.set)
             if future.exception():
                 print(f"{name} could not be written: {future.exception()!r}", flush=True)
                 continue
             lines, fault = search.finish(future, place)
             if fault:
                 lines, fault = search.shrink(lines, fault) if options.shrink else (lines, fault)
-                note = f"# {cap} {shape} {'S3' * bool(options.s3)}: {fault[:400]!r}"
+                note = f"# {cap} {shape} {options.s3} {options.set}: {fault[:400]!r}"
                 options.found.mkdir(exist_ok=True)
                 kept = [line for line in lines if not line.startswith("#")]
                 (options.found / f"{name}.py").write_text("\n".join([note, *kept, ""]))

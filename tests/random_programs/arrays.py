@@ -54,7 +54,7 @@ def _step(w, x, others):
         f"{x}.map_overlap(np.roll, depth=1, boundary={edge!r}, shift=1, dtype={x}.dtype)",
         f"{x}.map_blocks(placed)",
         f"({x} + 0).map_blocks(overwrite_block)",
-        f"{x}.map_blocks(overwrite_block)",
+        f"({x} * 1).persist().map_blocks(overwrite_block)",
         f"da.{w.one('concatenate', 'stack')}([{x}, {y}], axis={axis})",
         f"da.broadcast_to({x}.max(axis=0), {shape}, chunks={x}.chunks)",
         f"da.tensordot({x}, {y}, axes=({list(range(1, len(shape)))},) * 2)",

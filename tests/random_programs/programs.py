@@ -137,10 +137,10 @@ def settings():
     """Undoes those that a program changes.
 
     A sort's divisions are sampled with a hash of the frame's history, in which fsspec puts the
-    process's id. That is left out, so that two processes can agree.
+    process's id, and `read_json` a random name. Those are left out, so that two processes agree.
     """
     with (
-        dask.config.set({"dataframe.convert-string": None}),
+        dask.config.set({"dataframe.convert-string": None}, delayed_pure=True),
         mock.patch.object(AbstractFileSystem, "__dask_tokenize__", lambda fs: fs.to_json()),
     ):
         yield

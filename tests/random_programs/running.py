@@ -1,7 +1,10 @@
 """Runs programs on one machine and on the default client, and says where they differ."""
 
+import ast
+import importlib
 import multiprocessing
 import re
+import sys
 from concurrent.futures import ProcessPoolExecutor
 
 from tests.random_programs import programs
@@ -11,6 +14,15 @@ from tests.random_programs.comparing import difference
 def one_machine():
     """A process for `programs.write` and `programs.rerun`, in which Dask is as it was installed."""
     return ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
+
+
+def change(constants):
+    """Takes such as "objects.ranges.PIECE=99", so that small inputs go where large ones would."""
+    for each in constants:
+        name, value = each.split("=")
+        module, name = f"slackwater.{name}".rsplit(".", 1)
+        getattr(importlib.import_module(module), name)
+        setattr(sys.modules[module], name, ast.literal_eval(value))
 
 
 def faults(wanted, place):
