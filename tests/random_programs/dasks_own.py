@@ -1,0 +1,52 @@
+"""A pytest plugin that takes Dask's own tests of dataframes as a catalogue of programs.
+
+    pytest -p tests.random_programs.dasks_own --pyargs dask.dataframe.dask_expr.tests.test_merge
+
+Each collection that is given to `assert_eq` must have one machine's exact answer on a cluster.
+A test that fails with `Differs` has found something. CONSTANTS takes what `--set` does.
+"""
+
+import os
+
+import dask
+import dask.dataframe.utils
+import pytest
+
+from slackwater import Client
+from tests.random_programs import running
+from tests.random_programs.comparing import difference
+
+_clients = []
+
+
+class Differs(BaseException):
+    """No test may catch it."""
+
+
+def _assert_eq(*given, **_):
+    for collection in filter(dask.is_dask_collection, given[:2]):
+        wanted = collection.compute()
+        try:
+            with dask.config.set(scheduler=_clients[0]):
+                fault = difference(collection.compute(), wanted)
+        except Exception as error:
+            raise Differs(repr(error)) from error
+        if fault:
+            raise Differs(fault)
+    return True
+
+
+dask.dataframe.utils.assert_eq = _assert_eq
+
+
+@pytest.fixture(autouse=True, scope="session")
+def cluster():
+    with (
+        Client(n_workers=1, threads_per_worker=1, memory_limit="2GiB") as client,
+        dask.config.set({"dataframe.shuffle.method": "tasks"}, scheduler="sync"),
+    ):
+        if constants := os.environ.get("CONSTANTS", "").split():
+            running.change(constants)
+            client.run(running.change, constants)
+        _clients.append(client)
+        yield
