@@ -20,7 +20,7 @@ os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
 
 import fsspec
 
-from tests.random_programs import programs, running
+from tests.random_programs import functions, programs, running
 
 
 def parse():
@@ -32,8 +32,10 @@ def parse():
     parser.add_argument("--cap", help="each worker's; by default, another for every 25 programs")
     parser.add_argument("--s3", help="the URL of a server of your own, with a bucket 'bucket'")
     parser.add_argument("--set", nargs="*", default=[], help="constants, as MODULE.NAME=VALUE")
+    parser.add_argument("--tied", action="store_true", help="run all tasks in a plugin's process")
     parser.add_argument("--found", type=Path, default=Path("found"))
     parser.add_argument("--shrink", action="store_true", help="shorten each program that differs")
+    parser.add_argument("--all", action="store_true", help="only print each line that differs")
     parser.add_argument("--verbose", action="store_true", help="print lines, and their seconds")
     parser.add_argument("--timeout", type=int, default=240)
     return parser.parse_args()
@@ -67,7 +69,9 @@ class Search:
                     print(f"{got.seconds:.2f} s, against {seconds[got.line]:.2f}: {got.line[:300]}")
                     if got.error:
                         traceback.print_exception(got.error)
-                if fault:
+                if fault and self.options.all:
+                    print(f"{got.line[:300]}\n    {fault[:300]!r}")
+                elif fault:
                     return lines[: lines.index(got.line) + 1], fault
             return lines, None
         finally:
@@ -115,6 +119,8 @@ def main():
                 cap = options.cap or pick.choice(["448MiB", "512MiB", "768MiB", "2GiB"])
                 shape = {"n_workers": pick.randint(1, 2), "threads_per_worker": pick.randint(1, 2)}
                 client = clients.enter_context(Client(memory_limit=cap, **shape))
+                if options.tied:
+                    client.register_plugin(functions.Tied())
                 if options.set:
                     running.change(options.set)
                     client.run(running.change, options.set)

@@ -3,6 +3,7 @@
 import numpy as np
 import pandas as pd
 import pyarrow as pa
+import pyarrow.parquet as pq
 
 _reprs = np.frompyfunc(repr, 1, 1)
 
@@ -21,6 +22,8 @@ def _differences(got, wanted, where):
         if pa.types.is_floating(wanted.type) or not got.equals(wanted):
             yield from _of_arrays(*(e.to_numpy(zero_copy_only=False) for e in (got, wanted)), where)
     elif isinstance(wanted, bytes):
+        if got != wanted and got[:4] == wanted[:4] == b"PAR1":
+            yield from _differences(_parquet(got), _parquet(wanted), where)
         if got != wanted:
             yield f"{where} has other bytes: {len(got)}, against {len(wanted)}"
     elif isinstance(wanted, list | tuple):
@@ -59,6 +62,11 @@ def _parts(value):
     if type(value).__module__.startswith("xarray"):
         return value.to_dict(data="array")
     return None
+
+
+def _parquet(data):
+    file = pq.ParquetFile(pa.BufferReader(data))
+    return {"footer": file.metadata.to_dict(), "notes": file.metadata.metadata}
 
 
 def _plain(values):

@@ -400,6 +400,7 @@ class _Program:
         frame = self.frames[-1] if w.chance(0.85) else w.choice(self.frames + self.tables)
         with contextlib.suppress(IndexError):
             ways = [self.rows_of, self.rows_of, self.summary, self.written] * 3
+            ways += [self.sorted_rows] * 2
             w.add(w.one(*ways, self.rewritten)(frame))
 
     def rows_of(self, frame):
@@ -412,6 +413,11 @@ class _Program:
             f"see({frame}[{self.w.some(self.w.names[frame].columns)}].compute())",
             f"see({frame}.map_partitions(looked_at, meta=(None, object)).compute())",
         )
+
+    def sorted_rows(self, frame):
+        """Where partitions end depends on a hash of all that the frame was made from."""
+        by = self.w.one(self.key(frame), self.of(frame, "f"))
+        return f"see(dask.compute(*{frame}.sort_values({by!r}).to_delayed()))"
 
     def summary(self, frame):
         w, number = self.w, self.of(frame, "iuf")

@@ -11,6 +11,16 @@ import pandas as pd
 COPIES = "RANDOM_PROGRAMS_COPY"
 
 
+class Tied:
+    """A plugin with a teardown and no scope."""
+
+    def setup(self, worker):
+        self.rows = []
+
+    def teardown(self, worker):
+        self.rows.clear()
+
+
 def overwrite(part):
     """Writes the last row over the first ones, in place."""
     part = part.copy(deep=False) if COPIES in os.environ else part

@@ -26,7 +26,7 @@ def change(constants):
 
 
 def faults(wanted, place):
-    """Yields each outcome on the cluster, with what is wrong with it or None. An error ends it."""
+    """Yields each outcome on the cluster, with what is wrong with it or None."""
     interpreter = programs.Interpreter(place, "got")
     with programs.settings():
         for right in wanted:
@@ -35,8 +35,8 @@ def faults(wanted, place):
             got = interpreter.run(right.line)
             if got.error:
                 yield got, f"{type(got.error).__name__}: {got.error}"
-                return
-            yield got, difference(got.seen, right.seen)
+            else:
+                yield got, difference(got.seen, right.seen)
 
 
 def smaller(lines):
