@@ -16,6 +16,7 @@ from dask.task_spec import Task, TaskRef
 from slackwater import program
 from slackwater.dask_compat.collections import plan
 from slackwater.dask_compat.exchanges import declaring
+from slackwater.dask_compat.exchanges import files as apart
 from slackwater.dask_compat.expansion import folded
 from slackwater.dask_compat.expansion.folded import Each
 from slackwater.graph import DASK_CONFIG, compile_graph, exchanges, grids
@@ -46,11 +47,19 @@ def files(tmp_path_factory):
     folder = tmp_path_factory.mktemp("files")
     for number in range(FILES):
         part(number + 1).to_parquet(folder / f"part.{number}.parquet")
+        part(3 * number + 1).to_csv(f"{folder}-{number}.csv", index=False)
     return folder
+
+
+def numbered(rows, partition_info):
+    return rows.assign(y=rows.y + partition_info["number"])
 
 
 SOURCES = [
     lambda files: dd.read_parquet(files),
+    lambda files: dd.read_parquet(str(files), filesystem="arrow"),
+    lambda files: dd.read_csv(f"{files}-*.csv", dtype={"x": float}),
+    lambda files: dd.from_map(pd.read_parquet, sorted(files.glob("*.parquet"))),
     lambda files: dd.from_map(part, range(1, FILES)),
     lambda files: dd.from_pandas(pd.concat(map(part, range(9))), npartitions=4),
     lambda files: dd.from_delayed([dask.delayed(part, pure=True)(n) for n in range(5)], part(0)),
@@ -72,6 +81,8 @@ STEPS = [
     lambda rows, other: dd.concat([rows, rows]),
     lambda rows, other: rows.assign(y=rows.y.cumsum()),
     lambda rows, other: rows.optimize(),
+    lambda rows, other: rows.sample(frac=0.8, random_state=1),
+    lambda rows, other: rows.map_partitions(numbered, meta=rows._meta),
 ]
 
 
@@ -88,9 +99,11 @@ def outline(machine):
     )
 
 
-@pytest.mark.parametrize("seed", range(40))
+@pytest.mark.parametrize("seed", range(int(os.environ.get("SEEDS", 40))))
 def test_a_random_job_has_the_same_tasks_and_answer(seed, machine, files, monkeypatch):
     rng, unfolded = random.Random(seed), copy.deepcopy(machine)
+    if seed % 3:
+        monkeypatch.setattr(apart, "LEAST_APART", 0)
     if seed % 2:
         monkeypatch.setattr(exchanges, "grid_for", lambda _, outputs, __: grids.Grid(2, 2, 2))
     rows, other = (rng.choice(SOURCES)(files) for _ in range(2))
@@ -158,6 +171,16 @@ def test_writers_of_what_is_read_run_once(way, projects, machine, tmp_path):
     writers = [task.options for task in tasks if task.name.startswith("('toparquetdata")]
     assert len(writers) >= 32 and all(each.writes for each in writers)
     assert {each.once for each in writers} == {way != "elsewhere"}
+
+
+def test_each_file_gets_its_own_name(machine, tmp_path):
+    rows, names = dd.from_map(part, range(1, 7)), iter("abcdefghijklmnopqrstuvwxyz")
+    write = rows.to_parquet(tmp_path, name_function=lambda at: f"{at}{next(names)}", compute=False)
+    machine.run(compiled(machine, write).batches())
+    written = sorted(tmp_path.iterdir())
+    assert [each.name[0] for each in written] == list("012345")
+    for at, each in enumerate(written):
+        assert pd.read_parquet(each).equals(part(at + 1))
 
 
 def layer(name, count, source=None):

@@ -144,12 +144,19 @@ class Encoder:
         `chains` is the address of an `OrderedChains`.
         """
         filler, (count, size) = self.filler, self.filler.room
-        tasks, size, shape = self._cast_chains(
-            self.moulds, filler.groups, self.news_for, chains, start, min(stop, start + count), size
-        )
+        given = chains, start, min(stop, start + count), size, self._cell
+        tasks, size, shape = self._cast_chains(self.moulds, filler.groups, self.news_for, *given)
         if tasks:
             filler.add_all(tasks, size)
         return tasks, shape
+
+    def _cell(self, value: Any) -> Expression:
+        """For a column's value that is not of Python's own types. None if it takes an input."""
+        try:
+            expression = self.value(value, scope := Scope())
+        except Exception:  # its task is then encoded by itself, and named in the error
+            return None
+        return None if scope.positions else expression
 
     def add_mould(
         self, shape: bytes, group: str, blanks: list[EncodedStep], scope: Scope, example: list[Any]

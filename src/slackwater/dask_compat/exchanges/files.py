@@ -7,6 +7,7 @@ all of them twice, and there may be too few tasks for the slots.
 from __future__ import annotations
 
 from collections.abc import Hashable
+from itertools import chain
 from typing import Any
 
 import pandas as pd
@@ -21,7 +22,8 @@ from pandas.api.types import is_scalar
 from slackwater.config.limits import MIB
 from slackwater.dask_compat.exchanges.indexes import are_columns, users_of
 from slackwater.dask_compat.exchanges.merges import is_constant
-from slackwater.dask_compat.private import List
+from slackwater.dask_compat.expansion.folded import each_of, item
+from slackwater.dask_compat.expansion.frames import parts_of_files
 
 LEAST_APART = 2 * MIB  # about what is read of a file, for it to be worth its own steps
 MOST_APART = 512  # partitions; more keep any cluster busy as they are
@@ -78,37 +80,39 @@ class Files:
             and all(u._name in region for name in region if name != last for u in self._users[name])
         ]
 
-    def _filter_each(self, region: list[Any], files: list[list[Task]]) -> None:
+    def _filter_each(self, region: list[Any], files: list[list[Any]]) -> None:
         from slackwater.dask_compat.reads import as_read, read_files
 
         steps, layer, name = _steps(region), self._replace(region), region[-1]._name
-        for at, each in enumerate(files):
+        reader = _reader(region[0])
+        for at in each_of(len(files)):
             key = f"read_parquet-filtered-{name}", at
-            parts, outer = _parts(each), map(TaskRef, steps.outer)
-            layer[key] = Task(key, read_files, steps, files[0][0].func, parts, *outer)
+            outer = map(TaskRef, steps.outer)
+            layer[key] = Task(key, read_files, steps, reader, item(files, at), *outer)
             layer[name, at] = Task((name, at), as_read, TaskRef(key))
 
-    def _read_apart(self, region: list[Any], files: list[list[Task]]) -> None:
+    def _read_apart(self, region: list[Any], files: list[list[Any]]) -> None:
         from slackwater.dask_compat.reads import read_file
 
         steps, layer, name = _steps(region), self._replace(region), region[-1]._name
-        reader, empty, self.parts[name] = files[0][0].func, region[-1]._meta.iloc[:0], []
+        reader, empty, self.parts[name] = _reader(region[0]), region[-1]._meta.iloc[:0], []
         for at, each in enumerate(files):
-            keys = [(f"read_parquet-file-{name}", at, file) for file in range(len(each))]
-            self.parts[name].append(keys)
-            for key in keys:
-                outer = map(TaskRef, steps.outer)
-                layer[key] = Task(
-                    key, read_file, steps, reader, _parts(each), key[2], empty, *outer
-                )
+            self.parts[name].append(
+                [(f"read_parquet-file-{name}", at, n) for n in range(len(each))]
+            )
+        labels, partitions, places = zip(*chain.from_iterable(self.parts[name]), strict=True)
+        for row in each_of(len(places)):
+            key = labels[0], item(partitions, row), item(places, row)
+            parts, outer = item(files, key[1]), map(TaskRef, steps.outer)
+            layer[key] = Task(key, read_file, steps, reader, parts, key[2], empty, *outer)
 
     def _replace(self, region: list[Any]) -> Layer:
         self.layers |= {each._name: {} for each in region}
         return self.layers[region[-1]._name]
 
 
-def _files(read: Any) -> list[list[Task]]:
-    """The tasks that read each partition's files, whose readers are equal. Empty if not worth it.
+def _files(read: Any) -> list[list[Any]]:
+    """The parts of each partition's files. Empty if not worth it.
 
     Every task reads its neighbours' footers, which is cheap only if they are local.
     """
@@ -117,19 +121,16 @@ def _files(read: Any) -> list[list[Task]]:
         return []
     if any(each.name in ("object", "category") for each in [*meta.dtypes, meta.index.dtype]):
         return []
-    first = read._task(None, 0).args[0].args
-    if meta.columns.empty or type(part := first[0].args[0]) is not dict:  # filters left no file
+    first, *_ = files = parts_of_files(read)
+    if meta.columns.empty or any(type(part) is not dict for each in files for part in each):
+        return []  # as when filters have left no file
+    if not isinstance(fs := _reader(read).fs, LocalFileSystem):
         return []
-    if not isinstance(fs := first[0].func.fs, LocalFileSystem):
-        return []
-    if fs.size(part["piece"][0]) < LEAST_APART * len(first):
-        return []
-    files = [list(read._task(None, at).args[0].args) for at in range(read.npartitions)]
-    return files if all(type(file.args[0]) is dict for each in files for file in each) else []
+    return files if fs.size(first[0]["piece"][0]) >= LEAST_APART * len(first) else []
 
 
-def _parts(files: list[Task]) -> Any:
-    return List(*(file.args[0] for file in files))
+def _reader(read: Any) -> Any:
+    return read.operand("_expr")._io_func
 
 
 def _steps(region: list[Any]) -> Any:

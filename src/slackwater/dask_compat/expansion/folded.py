@@ -29,6 +29,7 @@ class Each:
     """A value for each task of a layer. It is data, and never a task or a reference.
 
     It must be a direct argument, or an item of a key. Whatever would need one value raises.
+    A value is loaded by itself, so it may share no part that can change with another argument.
     """
 
     __slots__ = ("values",)
@@ -99,6 +100,11 @@ def item(values: Sequence[Any], at: Any) -> Any:
         return values[at]
     is_all = type(at.values) is range and at.values == range(len(values))
     return Each(values if is_all else [values[each] for each in at.values])
+
+
+def mapped(function: Callable[[Any], Any], at: Any) -> Any:
+    """`function(at)`."""
+    return Each(list(map(function, at.values))) if type(at) is Each else function(at)
 
 
 def is_folded(key: Any) -> bool:

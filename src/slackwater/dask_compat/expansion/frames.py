@@ -9,10 +9,13 @@ from __future__ import annotations
 
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
+from datetime import date, datetime
+from functools import partial
 from operator import getitem, itemgetter
+from pathlib import PosixPath
 from typing import Any, TypeVar
 
-from dask.task_spec import Task, TaskRef
+from dask.task_spec import GraphNode, Task, TaskRef
 
 from slackwater.dask_compat.expansion.folded import (
     Each,
@@ -20,6 +23,7 @@ from slackwater.dask_compat.expansion.folded import (
     folds,
     is_folded,
     item,
+    mapped,
     with_arguments,
 )
 from slackwater.dask_compat.expansion.templates import Template, blank
@@ -28,7 +32,7 @@ from slackwater.dask_compat.private import Expr, execute_subgraph
 Rule = Callable[[Any, Any, Each], Task]  # given an expression, its folded key, and that key's rows
 Function = TypeVar("Function")
 
-_IMMUTABLE = frozenset({str, bytes, int, float, bool, type(None)})
+_IMMUTABLE = frozenset({str, bytes, int, float, bool, type(None), date, datetime, PosixPath})
 
 
 class Irregular(Exception):
@@ -88,6 +92,12 @@ def fused(tasks: Iterable[Any], key: Any) -> Any:
     return Task(key, template, *map(TaskRef, inputs), *columns.values())
 
 
+def parts_of_files(fused_io: Any) -> list[list[Any]]:
+    """Those that each partition's Parquet reader is called on."""
+    parts = fused_io.operand("_expr")._plan["parts"]
+    return [[parts[each] for each in bucket] for bucket in fused_io._fusion_buckets]
+
+
 def _rule_for(method: Any, rules: dict[str, Rule]) -> Rule:
     module, name = getattr(method, "__module__", ""), getattr(method, "__qualname__", "")
     if not module.startswith("dask.dataframe.") or name not in rules:
@@ -101,9 +111,12 @@ def _passes_on(expr: Any, key: Any, at: Each) -> Task:
 
 
 def _maps(expr: Any, key: Any, at: Each) -> Task:
-    if expr._has_partition_info:
-        raise Irregular
-    return _passes_on(expr, key, at)
+    if not expr._has_partition_info:
+        return _passes_on(expr, key, at)
+    first, divisions = expr._task((expr._name, 0), 0), expr.divisions
+    info = mapped(lambda number: {"number": number, "division": divisions[number]}, at)
+    args = (expr._blockwise_arg(each, at) for each in expr.args)
+    return Task(key, first.func, *args, **first.kwargs | {"partition_info": info})
 
 
 def _fuses(expr: Any, key: Any, at: Each) -> Task:
@@ -111,11 +124,10 @@ def _fuses(expr: Any, key: Any, at: Each) -> Task:
     return fused(members, key)  # type: ignore[no-any-return]
 
 
-def _writes_parquet(expr: Any, key: Any, at: Each) -> Task:
-    if expr.name_function:
-        raise Irregular
-    task = expr._task(key, at)
-    return Task(key, task.func, task.args[0], Each(list(zip(at.values))))
+def _samples(expr: Any, key: Any, at: Each) -> Task:
+    first = expr._task((expr._name, 0), 0)
+    frame = expr._blockwise_arg(expr.frame, at)
+    return Task(key, first.func, frame, item(expr.state_data, at), *first.args[2:])
 
 
 def _is_filtered(expr: Any, key: Any, at: Each) -> Task:
@@ -127,8 +139,19 @@ def _reads_parquet(expr: Any, key: Any, at: Each) -> Task:
     return Task(key, getitem, task, expr.columns[0]) if expr._series else task
 
 
+def _reads_fragments(expr: Any, key: Any, at: Each) -> Task:
+    from dask.dataframe.dask_expr.io.parquet import FragmentWrapper
+
+    first, wrap = (
+        expr._filtered_task(key, at.values[0]),
+        partial(FragmentWrapper, filesystem=expr.fs),
+    )
+    (table,) = first.args
+    own = {"fragment_wrapper": mapped(wrap, item(expr.fragments, at))}
+    return Task(key, first.func, Task(None, table.func, **table.kwargs | own), **first.kwargs)
+
+
 def _reads_files(expr: Any, key: Any, at: Each) -> Task:
-    """Each partition has the files of one bucket."""
     from dask.dataframe.dispatch import concat
 
     from slackwater.dask_compat.reading.parquet import read_each
@@ -136,9 +159,7 @@ def _reads_files(expr: Any, key: Any, at: Each) -> Task:
     read = expr.operand("_expr")
     if _rule_for(read._filtered_task, _READERS) is not _reads_parquet:
         raise Irregular
-    parts = read._plan["parts"]
-    buckets = [[parts[each] for each in bucket] for bucket in expr._fusion_buckets]
-    frames = Task(None, read_each, read._io_func, item(buckets, at))
+    frames = Task(None, read_each, read._io_func, item(parts_of_files(expr), at))
     if read._series:
         frames = Task(None, list, Task(None, map, itemgetter(read.columns[0]), frames))
     return Task(key, concat, frames)
@@ -146,10 +167,36 @@ def _reads_files(expr: Any, key: Any, at: Each) -> Task:
 
 def _maps_values(expr: Any, key: Any, at: Each) -> Task:
     """A value that can change might share a part with another argument, so it has its own task."""
-    if not all(_are_immutable(each) for each in expr.iterables):
+    if _reads_csv(expr.func):
+        blocks, parts = expr.iterables
+        columns = [_block_of_text(blocks, at), item(parts, at)]
+    elif all(map(_are_immutable, expr.iterables)):
+        columns = [item(each, at) for each in expr.iterables]
+    else:
         raise Irregular
-    columns = [item(each, at) for each in expr.iterables]
     return Task(key, expr.apply_func, *columns, *expr.args, **expr.apply_kwargs)
+
+
+def _reads_csv(function: Any) -> bool:
+    from dask.dataframe.io.csv import _read_csv
+
+    return type(function) is partial and function.func is _read_csv
+
+
+def _block_of_text(blocks: Sequence[Any], at: Each) -> Task:
+    from dask.bytes.core import read_block_from_file
+
+    def is_usual(task: Any) -> bool:
+        return type(task) is Task and task.func is read_block_from_file and not task.kwargs
+
+    if not all(map(is_usual, blocks)):
+        raise Irregular
+    columns = list(zip(*(each.args for each in blocks), strict=True))
+    if any(
+        issubclass(kind, GraphNode | TaskRef) for each in columns for kind in {*map(type, each)}
+    ):
+        raise Irregular
+    return Task(None, read_block_from_file, *(item(each, at) for each in columns))
 
 
 def _maps_projected(expr: Any, key: Any, at: Each) -> Task:
@@ -158,11 +205,13 @@ def _maps_projected(expr: Any, key: Any, at: Each) -> Task:
 
 
 def _are_immutable(values: Sequence[Any]) -> bool:
+    from pandas import Timestamp
+
     if type(values) not in (list, tuple, range):
         return False
     if (kinds := set(map(type, values))) == {tuple}:
         kinds = {type(each) for row in values for each in row}
-    return kinds <= _IMMUTABLE
+    return kinds <= _IMMUTABLE | {Timestamp}
 
 
 def _checks_delayed(expr: Any, key: Any, at: Each) -> Task:
@@ -172,16 +221,18 @@ def _checks_delayed(expr: Any, key: Any, at: Each) -> Task:
 
 
 _PASSING = "Blockwise Apply Index BlockwiseHead BlockwiseTail BlockwiseMerge GroupByUDFBlockwise"
+_PASSING += " ToParquetData"  # as `writing.parquet` has it
 _RULES: dict[str, Rule] = {
     **{f"{name}._task": _passes_on for name in _PASSING.split()},
     "MapPartitions._task": _maps,
     "Fused._task": _fuses,
     "FusedIO._task": _reads_files,
     "PartitionsFiltered._task": _is_filtered,
-    "ToParquetData._task": _writes_parquet,
+    "Sample._task": _samples,
 }
 _READERS: dict[str, Rule] = {
     "ReadParquetFSSpec._filtered_task": _reads_parquet,
+    "ReadParquetPyarrowFS._filtered_task": _reads_fragments,
     "FromMap._filtered_task": _maps_values,
     "FromMapProjectable._filtered_task": _maps_projected,
     "FromDelayed._filtered_task": _checks_delayed,

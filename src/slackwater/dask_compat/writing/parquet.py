@@ -17,6 +17,7 @@ from dask.task_spec import Task
 
 from slackwater.dask_compat.diverting import divert
 from slackwater.dask_compat.exchanges.switch import is_on
+from slackwater.dask_compat.expansion.folded import mapped
 from slackwater.dask_compat.marks import Marked
 from slackwater.dask_compat.writing import intents
 from slackwater.dask_compat.writing.drafts import beneath, home_of, is_signed_disk
@@ -36,16 +37,18 @@ def _folder(expr: Any) -> str:
     return os.path.abspath(fs._strip_protocol(path)) if is_signed_disk(fs, path) else ""
 
 
-def _task(original: Any, expr: Any, name: Any, index: int) -> Any:
+def _task(original: Any, expr: Any, name: Any, index: Any) -> Any:
+    """`index` may be that of a folded layer."""
     task = original(expr, name, index)
-    if expr.name_function and is_on():
-        number = index + expr.offset
-        naming: Any = {number: expr.name_function(number)}.get
-        if isinstance(expr.name_function, Marked):
-            naming = Marked(expr.name_function.mark, naming)
-        task.func.name_function = naming
     if not is_on():
         return task
+    if naming := expr.name_function:
+        block = mapped(lambda at: (FileNumber(at, naming(at + expr.offset)),), index)
+        is_marked = isinstance(naming, Marked)
+        task.func.name_function = Marked(naming.mark, file_name) if is_marked else file_name
+    else:
+        block = mapped(lambda at: (at,), index)
+    task = Task(name, task.func, task.args[0], block)
     if "_target" not in vars(expr):  # once, and not for each partition
         vars(expr)["_target"] = _folder(expr), _replaces_files(expr)
     folder, task.func.replaces_files = expr._target
@@ -57,6 +60,23 @@ def _task(original: Any, expr: Any, name: Any, index: int) -> Any:
     else:
         checked = Task(None, check_folders, frame, tuple(expr.partition_on))
     return Task(name, task.func, checked, *others)
+
+
+class FileNumber(int):
+    """A partition's number, which brings Dask's writer its file's name. Tasks store these."""
+
+    name: str
+
+    def __new__(cls, number: int, name: str = "") -> FileNumber:
+        (made := super().__new__(cls, number)).name = name
+        return made
+
+    def __add__(self, offset: int) -> FileNumber:
+        return FileNumber(int(self) + offset, self.name)
+
+
+def file_name(number: FileNumber) -> str:
+    return number.name
 
 
 def _replaces_files(expr: Any) -> bool | None:

@@ -25,6 +25,7 @@ struct text {
 struct outline {
     struct text shape, fillings;
     int gaps, inputs;
+    object *cell; /* gives the expression for a column's value that can't be pickled here */
     int row; /* of the step that is being added, if that is in a folded layer */
     size_t ends[MOST_GAPS], name, name_end; /* in `fillings` */
     int64_t keys[MOST_INPUTS];
@@ -160,9 +161,22 @@ static object *in_row(struct outline *outline, object *value) {
     return Py_NewRef(&_Py_NoneStruct);
 }
 
+static void add_cell(struct outline *outline, object *value) {
+    struct text *text = &outline->fillings;
+    size_t before = text->length;
+    if (before > ROOM || outline->gaps == MOST_GAPS) return spoil(text);
+    fill_gap(outline, value);
+    if (text->length <= ROOM) return;
+    object *expression = PyObject_CallFunctionObjArgs(outline->cell, value, NULL);
+    if (!expression) return spoil(&outline->shape);
+    if (expression != &_Py_NoneStruct) text->length = before, pickle(text, expression);
+    outline->ends[outline->gaps - 1] = text->length;
+    Py_DecRef(expression);
+}
+
 static void add_value(struct outline *outline, object *value) {
     if (value->type == known[EACH]) {
-        fill_gap(outline, value = in_row(outline, value));
+        add_cell(outline, value = in_row(outline, value));
         Py_DecRef(value);
     } else if (is_plain(value, 0)) {
         fill_gap(outline, value);
@@ -389,7 +403,7 @@ static void add_chain(struct outline *outline, const struct chains *chains, int 
         if (length == MOST_GAPS || chains->starts[number] < 0) return spoil(&outline->shape);
         members[length++] = number;
     }
-    while (length--) {
+    while (length-- && !PyErr_Occurred()) {
         outline->reference = chains->references + chains->starts[members[length]];
         outline->row = chains->rows ? chains->rows[members[length]] : 0;
         add_key(outline, PyList_GetItem(chains->keys, members[length]));
@@ -397,8 +411,8 @@ static void add_chain(struct outline *outline, const struct chains *chains, int 
     }
 }
 
-/* cast_chains(..., the address of chains, start, stop, bytes) gives the tasks from the
-   place `start` on, until they have those bytes or one has no mould. With them come their bytes,
+/* cast_chains(..., the address of chains, start, stop, bytes, cell) gives the tasks from
+   the place `start` on, until they have those bytes or one has no mould. With them come their bytes,
    and the shape of the one that had none, or None. */
 static object *cast_chains(object *self, object **given, ssize_t count) {
     object **own = given + OWN;
@@ -408,12 +422,13 @@ static object *cast_chains(object *self, object **given, ssize_t count) {
     object *tasks = PyList_New(0);
     if (!tasks) return 0;
     struct outline outline;
-    outline.sources = chains->sources, outline.bytes = 0;
+    outline.sources = chains->sources, outline.bytes = 0, outline.cell = own[4];
     for (int place = start; place < stop && outline.bytes < room; place++) {
         for (int depth = 0; depth < FETCHED_DEPTH && place > start && place + AHEAD < stop; depth++)
             fetch_chain(chains, place + (AHEAD >> depth), depth);
         begin(&outline);
         add_chain(&outline, chains, place);
+        if (PyErr_Occurred()) return Py_DecRef(tasks), NULL;
         object *task = cast(&outline, given, chains->first_key + place,
                             chains->uses[place], chains->options);
         if (task && task->type != known[TASK_SPEC])
