@@ -8,6 +8,7 @@ from collections import Counter
 
 import dask
 import dask.dataframe as dd
+import distributed  # noqa: F401 (Arrow's reader would import it while settings are changed)
 import numpy as np
 import pandas as pd
 import pytest

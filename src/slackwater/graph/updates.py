@@ -6,13 +6,16 @@ import os
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from functools import cache
 from pathlib import PurePath
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
+from dask.utils import apply
 from numpy.typing import NDArray
 
 from slackwater.dask_compat.expansion.folded import Each, length
+from slackwater.dask_compat.expansion.templates import Template
 from slackwater.dask_compat.writing.arguments import Finder, calls_in
 from slackwater.dask_compat.writing.drafts import beneath, save_array
 from slackwater.dask_compat.writing.known import rule_for, with_drafts
@@ -26,6 +29,8 @@ def updaters(topology: Topology, writes: NDArray[np.bool_]) -> list[int]:
     """A file counts as read if a task that leads to such a writer is given its path.
 
     Two addresses of S3 are taken for two stores. If they are one, system/sources.py finds out."""
+    if not any(map(_may_write_a_file, topology.functions)):
+        return []
     written: dict[_Place, list[tuple[int, str]]] = defaultdict(list)
     names, paths = set[str](), _Paths()
     for first in np.unique(topology.firsts(np.flatnonzero(writes))).tolist():
@@ -39,19 +44,27 @@ def updaters(topology: Topology, writes: NDArray[np.bool_]) -> list[int]:
         return []
     finder = _finder_of(names)
     pairs = [
-        (reader, writer)
+        (first + each, writer)
         for first, node in topology.entries()
-        for rows, fs, path in _paths_given(node, finder, length(topology.keys[first]))
+        for row, fs, path in _paths_given(node, finder)
         if path.rpartition("/")[2] in names
         for place in paths.places(path)
         for writer, address in written.get(place, ())
         if writes[writer] and (not address or _address(fs) in ("", address))
-        for reader in range(first + rows.start, first + rows.stop)
+        for each in (range(length(topology.keys[first])) if row is None else [row])
     ]
     if not pairs:
         return []
     is_before = topology.needed_by(np.array([writer for _, writer in pairs], np.int32))
     return [writer for reader, writer in pairs if is_before[reader] or reader in topology.constants]
+
+
+def _may_write_a_file(function: Any) -> bool:
+    """Whether `_targets` could find one. It finds none for the many blocks of a stored array."""
+    if type(function) is Template:
+        calls = (each for step in function.graph.values() for each, _ in calls_in(step, {}))
+        return any(map(_may_write_a_file, calls))
+    return function is apply or function is save_array or with_drafts(function) is not function
 
 
 def _targets(
@@ -82,42 +95,42 @@ def _targets(
 def _finder_of(names: set[str]) -> Finder:
     from fsspec.core import OpenFile
 
+    @cache
+    def is_file(kind: type) -> bool:
+        return issubclass(kind, (PurePath, OpenFile)) or kind.__name__ == "FragmentWrapper"
+
     def may_be_written(value: Any) -> bool:
         if (kind := type(value)) is str:
             return value.rpartition("/")[2] in names
-        return value is not None and (
-            issubclass(kind, (PurePath, OpenFile)) or kind.__name__ == "FragmentWrapper"
-        )
+        return is_file(cast(type, kind))
 
     return Finder(may_be_written)
 
 
-def _paths_given(node: Any, finder: Finder, count: int) -> Iterator[tuple[Any, ...]]:
-    """Each with the rows that are given it, and its file system."""
+def _paths_given(node: Any, finder: Finder) -> Iterator[tuple[Any, ...]]:
+    """Each with its row, or None if all rows are given it, and its file system."""
     from fsspec.core import OpenFile
 
     for function, args in calls_in(node, {}):
         if rule_for(function):
             continue
+        found: list[tuple[int | None, Any]] = [(None, value) for value in finder.within(args)]
+        for column in (each.values for each in args if type(each) is Each):
+            found += finder.in_rows(column) if type(column) in (list, tuple) else ()
+        if not found:
+            continue
         readers = (e for e in (function, *args) if type(e).__name__ == "ParquetFunctionWrapper")
         fs = next((each.fs for each in readers), None)
-        for rows, value in _within(args, finder, count):
+        is_wrapped = fs is not None and beneath(fs, "")[0] is not fs
+        for row, value in found:
             kind = type(value)
             if kind is str or issubclass(kind, PurePath):
-                yield rows, *(beneath(fs, value) if fs else (None, str(value)))
+                yield (row, *beneath(fs, value)) if is_wrapped else (row, fs, str(value))
             elif issubclass(kind, OpenFile):
-                yield rows, *beneath(value.fs, value.path)
+                yield row, *beneath(value.fs, value.path)
             elif kind.__name__ == "FragmentWrapper":
                 packed = value._fragment_packed
-                yield rows, None, str(packed[1] if packed else value.fragment.path)
-
-
-def _within(args: list[Any], finder: Finder, count: int) -> Iterator[tuple[range, Any]]:
-    yield from ((range(count), value) for value in finder.within(args))
-    for column in (each.values for each in args if type(each) is Each):
-        if type(column) in (list, tuple) and set(map(type, column)) != {int}:
-            for row, given in enumerate(column):
-                yield from ((range(row, row + 1), value) for value in finder.within((given,)))
+                yield row, None, str(packed[1] if packed else value.fragment.path)
 
 
 def _address(fs: Any) -> str:

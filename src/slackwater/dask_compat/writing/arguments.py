@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
 from dask.task_spec import Alias, DataNode, Task, TaskRef
@@ -13,6 +13,7 @@ from slackwater.dask_compat.private import execute_subgraph
 
 _DEEPEST = 6  # containers around a value
 _MOST_ITEMS = 4_096  # a longer container is data
+_CONTAINERS = tuple, list, dict
 _FEW_ITEMS = 16  # not worth remembering
 
 
@@ -51,6 +52,19 @@ class Finder:
         self._is_wanted = is_wanted
         self._seen: dict[tuple[int, int], tuple[Any, list[Any]]] = {}  # keeps their ids taken
 
+    def in_rows(self, column: Iterable[Any]) -> list[tuple[int, Any]]:
+        """As `within`, for each of many small values. Each find comes with its value's place."""
+        found, level = [], list(enumerate(column))
+        for _ in range(_DEEPEST):
+            found += [each for each in level if each[1] is not None and self._is_wanted(each[1])]
+            level = [
+                (row, each)
+                for row, value in level
+                if type(value) in _CONTAINERS and len(value) <= _MOST_ITEMS
+                for each in (value.values() if type(value) is dict else value)
+            ]
+        return found
+
     def within(self, container: Any, depth: int = 0) -> list[Any]:
         if depth > _DEEPEST or len(container) > _MOST_ITEMS:
             return []
@@ -59,7 +73,7 @@ class Finder:
         found = []
         for each in container.values() if type(container) is dict else container:
             value = each.value if type(each) is DataNode else each
-            if type(value) in (tuple, list, dict):
+            if type(value) in _CONTAINERS:
                 found += self.within(value, depth + 1)
             elif self._is_wanted(value):
                 found.append(value)
