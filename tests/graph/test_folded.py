@@ -100,7 +100,7 @@ def outline(machine):
     )
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("SEEDS", 40))))
+@pytest.mark.parametrize("seed", range(40))
 def test_a_random_job_has_the_same_tasks_and_answer(seed, machine, files, monkeypatch):
     rng, unfolded = random.Random(seed), copy.deepcopy(machine)
     if seed % 3:
