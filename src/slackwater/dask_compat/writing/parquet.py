@@ -48,18 +48,17 @@ def _task(original: Any, expr: Any, name: Any, index: Any) -> Any:
         task.func.name_function = Marked(naming.mark, file_name) if is_marked else file_name
     else:
         block = mapped(lambda at: (at,), index)
-    task = Task(name, task.func, task.args[0], block)
     if "_target" not in vars(expr):  # once, and not for each partition
         vars(expr)["_target"] = _folder(expr), _replaces_files(expr)
     folder, task.func.replaces_files = expr._target
+    frame = task.args[0]
     if not expr.partition_on:
-        return task
-    frame, *others = task.args
+        return Task(name, task.func, frame, block)
     if folder:
         checked = Task(None, begin, frame, folder, _notes(expr, folder))
     else:
         checked = Task(None, check_folders, frame, tuple(expr.partition_on))
-    return Task(name, task.func, checked, *others)
+    return Task(name, task.func, checked, block)
 
 
 class FileNumber(int):
