@@ -148,9 +148,16 @@ class Script(Deed):
         adopt = steps.Adopt(task.key, 1, restarts=self._restarts)
         if (answer := (yield from client.ask("script", step=adopt))).error:
             raise Violation(f"{task} was not adopted: {answer.error}")
-        client.told.adopted.add(task.key)
+        client.told.adopted[task.key] = ""
         client.release([task])
-        self.world.add_member(self.team, lambda it: self._follow(it, answer.value["job"]))
+
+        def follow(follower: Client) -> Wait[None]:
+            yield from self._follow(follower, answer.value["job"])
+            assert self.told
+            has_exited = self.told["exit_status"] is not None  # a real driver would then raise
+            client.told.adopted[task.key] = "finished" if has_exited else self.told["state"]
+
+        self.world.add_member(self.team, follow)
 
     def _follow(self, client: Client, job: str) -> Wait[None]:
         if is_cancelled := self._random.random() < 0.15:

@@ -19,7 +19,8 @@ class Told:
         self.failed: set[int] = set()  # and not taken back since
         self._unclear: set[int] = set()  # the client may have missed the latest news of these
         self._retried: set[int] = set()  # perhaps: these were still failed after a retry
-        self.adopted: set[int] = set()  # scripts' tasks, which the scheduler retries unasked
+        # Scripts' tasks, which the scheduler retries unasked, with the outcome that a `wait` gave.
+        self.adopted: dict[int, str] = {}
 
     def sent(self, change: link.Change) -> None:
         if isinstance(change, link.Submit):
@@ -52,7 +53,9 @@ class Told:
     def outcomes(self) -> Iterator[tuple[int, str]]:
         """Of each job whose outcome follows from what was heard."""
         for job, wanted in self._wanted.items():
-            if (wanted & self.failed) - self._finished - self._unclear - self.adopted:
+            if scripts := wanted & self.adopted.keys():
+                yield from ((job, self.adopted[key]) for key in scripts if self.adopted[key])
+            elif (wanted & self.failed) - self._finished - self._unclear:
                 yield job, "failed"
             elif wanted <= self._finished - self.failed - self._unclear and self._is_whole(job):
                 yield job, "finished"

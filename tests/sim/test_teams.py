@@ -48,7 +48,7 @@ def late_adoption(monkeypatch):
 
 def test_a_scripts_task_that_fails_before_its_adoption_is_run_again(late_adoption):
     world = run(12)
-    failed = {key for each in world.clients for key in each.told.failed & each.told.adopted}
+    failed = {key for each in world.clients for key in each.told.failed & {*each.told.adopted}}
     assert failed and all(script.runs and script.told for script in world.scripts)
 
 
