@@ -146,6 +146,17 @@ def test_the_child_of_a_waiting_task_runs_on_another_worker(fleet):
     assert noted(fleet.folder, "rows") == ["child"]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=ClusterError, reason="journal/bugs/tied-plugin-fails-nested-tasks.md"
+)
+def test_a_child_runs_though_every_worker_has_a_waiting_parent(fleet):
+    client = fleet.start(1, "--full-timeout=1", slots=2)
+    client.register_plugin(Rows(fleet.folder, scope=None))
+    client.submit(parent).result(60)
+    client.unregister_worker_plugin("rows")
+    assert noted(fleet.folder, "rows") == ["child"]
+
+
 @pytest.mark.parametrize("is_child", [True, False])
 def test_a_task_that_only_a_waiting_ones_process_could_run_fails(fleet, is_child):
     fleet.scheduler("--full-timeout=1")
