@@ -12,7 +12,7 @@ from slackwater.core.worker.events import SlotDied
 from slackwater.core.worker.processes.pool import MOST_FRESH
 from slackwater.core.worker.processes.process import ALLOWED, State
 from slackwater.protocol.base import Output
-from slackwater.protocol.libraries import Import, Importing
+from slackwater.protocol.libraries import Expected, Import, Importing
 from slackwater.protocol.live import Hold, Loaded
 from slackwater.protocol.memory import Holding
 from slackwater.protocol.slots import Result, Shrink
@@ -312,3 +312,22 @@ def test_the_diagram_shows_the_table_of_states():
     drawn = {tuple(line.partition(":")[0].split()[::2]) for line in diagram.splitlines()}
     named = {pair for pair in drawn if len(pair) == 2 and set(pair) <= set(State.__members__)}
     assert named == {(old.name, new.name) for old in ALLOWED for new in ALLOWED[old]}
+
+
+FRAMES = Expected(["numpy", "pandas", "dask.dataframe"])
+
+
+def test_a_new_worker_imports_what_is_expected_once_and_its_tasks_wait_for_that():
+    node = Forking(4)
+    node.tell(FRAMES)
+    processes = [node.start() for _ in range(4)]
+    assert node.imports == 1
+    assert {each.origin for each in processes} == {node.slots.setup.template} != {None}
+
+
+def test_a_worker_that_has_run_a_task_imports_nothing_ahead():
+    node = Forking(4)
+    node.end(node.start())
+    node.tell(FRAMES)
+    node.answer()
+    assert not node.imports and node.slots.setup.template is None

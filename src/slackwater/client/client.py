@@ -14,7 +14,7 @@ from dask.core import flatten
 from dask.delayed import delayed
 from dask.utils import is_namedtuple_instance
 
-from slackwater.client import defaults, work
+from slackwater.client import defaults, libraries, work
 from slackwater.client.arguments import (
     Resources,
     Timeout,
@@ -309,3 +309,6 @@ def _replace(value: Any, replacement: Callable[[Future[Any]], Any]) -> Any:
     if isinstance(value, Iterator | ValuesView):
         return [_replace(item, replacement) for item in value]
     return value
+
+
+libraries.install()

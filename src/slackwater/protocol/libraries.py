@@ -1,4 +1,4 @@
-"""Messages between a worker and its task processes, about libraries that they can share."""
+"""Messages about the libraries that a worker's task processes can share."""
 
 from __future__ import annotations
 
@@ -39,5 +39,11 @@ class Importing(Message):
 
 class Import(Message):
     """Has a parent import these, and answer with Idle."""
+
+    modules: list[str]
+
+
+class Expected(Message):
+    """From the scheduler: a client's tasks are about to import these, of LIBRARIES."""
 
     modules: list[str]

@@ -32,6 +32,12 @@ class Size(Question):
     """The asker's workers, machines and slots, and the least memory that one has for each slot."""
 
 
+class Expect(Question):
+    """The asker's tasks are about to import these, so new workers may do so now."""
+
+    modules: list[str]
+
+
 class WhoHas(Question):
     keys: list[Key]
 
@@ -178,6 +184,7 @@ VERBS: dict[str, type[Question]] = {
     "probe": Probe,
     "jobs": Jobs,
     "recipe": Recipe,
+    "expect": Expect,
     "datasets": Datasets,
     "dataset": Dataset,
     "replicate": Replicate,

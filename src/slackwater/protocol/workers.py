@@ -16,6 +16,7 @@ from slackwater.protocol.exchanges import (
     Stalled,
 )
 from slackwater.protocol.intents import Intent, IntentRecorded
+from slackwater.protocol.libraries import Expected
 from slackwater.protocol.observing import Probe, Probed, Seen, Spent, Timed
 from slackwater.protocol.plugins import PluginState
 from slackwater.protocol.stamps import Stamps
@@ -260,4 +261,4 @@ OfHoldings = Inventory | Bequest | Inherited | Deposited | Intent
 OfItself = Register | Health | Heeded | Fenced | Farewell
 ToItself = WorkerWelcome | Rejected | Stop | Jury | Fence | UseStore | Deposit | IntentRecorded
 FromWorker = OfHoldings | OfItself | FromWatchers | FromStore | FromTasks
-ToWorker = ToItself | OfFolder | Ping | Probe | ToStore | ToTasks
+ToWorker = ToItself | OfFolder | Ping | Probe | ToStore | ToTasks | Expected

@@ -36,6 +36,7 @@ from slackwater.core.worker.warming import Warming
 from slackwater.protocol import workers as link
 from slackwater.protocol.coordination import HeldLocks
 from slackwater.protocol.exchanges import Assemble, Directory, MeasureSections, SectionSizes
+from slackwater.protocol.libraries import Expected
 from slackwater.protocol.stamps import Stamps
 from slackwater.protocol.tasks import (
     File,
@@ -116,6 +117,7 @@ class WorkerMachine:
             Truce: leasing.truces.heard,
             File: slots.files.add,
             TokenHolders: slots.files.note_tokens,
+            Expected: lambda expected: slots.setup.everyones.expect(expected.modules),
             link.Source: tasks.source,
             link.Acquire: self._acquire,
             link.ListUnclaimed: lambda _: self._enrolment.bequeath(),

@@ -24,6 +24,7 @@ from slackwater.core.state.unclaimed import delete_unclaimed, unclaimed_bytes
 from slackwater.protocol import questions as q
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Answer, Ask, CloseJob, ToClient
+from slackwater.protocol.libraries import LIBRARIES, Expected
 from slackwater.protocol.parts import in_parts
 
 PURSUIT_SECONDS_A_COPY = 0.0001  # that is on its way, as orders look at each again
@@ -186,6 +187,11 @@ class Questions:
                 shares = (each.memory_limit // each.slots for each in own)
                 counts = len(own), len({w.host for w in own}), sum(w.slots for w in own)
                 return [*counts, min(shares, default=0)]
+            case q.Expect(modules):
+                expected = Expected([each for each in LIBRARIES if each in modules])
+                for worker in self._engine.environments.workers_for(asker):
+                    cluster.tell(worker, expected)
+                return None
             case q.WhoHas(keys):
                 return self._who_has(keys)
             case q.HasWhat():

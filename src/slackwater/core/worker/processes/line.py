@@ -75,6 +75,7 @@ class Line:
         self.calls_due: tuple[bytes, ...] = ()  # everyone's, that its base is to make too
         self.began_after = common.files.ended.get(owner, 0)
         self.used_at = self.ready_at = common.store.now
+        self.is_early = False  # its libraries were imported on a client's word, and are unused
         self.is_parting = False  # task processes are tearing down what the base is to remove
         self._common, self._tree, self._files = common, common.tree, common.files
         self._step: Import | Context | None = None  # that the base is taking
@@ -148,7 +149,8 @@ class Line:
 
     def catch_up(self) -> bool:
         """Gives the base its next step. True while it is behind with the plugins or calls."""
-        plugins = self.plugins
+        if (plugins := self.plugins) and self.is_early:
+            self.evict()  # as they may install a library, or set a variable that it reads
         if not ((is_behind := plugins != self.settled or self._owes_calls) or self._lacks):
             return False
         is_resting = self._common.store.now < self._rests_until or self._former in self._tree.ending
@@ -319,10 +321,17 @@ class Line:
             self._end(each)
         self.template = self.base = self._step = None
 
-    def note_import(self, module: str) -> None:
+    def expect(self, modules: list[str]) -> None:
+        """A client's tasks will import these. Only a worker that has run nothing heeds that."""
+        is_used = any(each.task or each.is_used for each in self._tree.leaves)
+        if self.is_early or not (is_used or self.base or self.template or self.plugins):
+            self.note_import(*modules)
+            self.is_early = bool(self._shared)
+
+    def note_import(self, *modules: str) -> None:
         """By a task. The libraries are shared once the slots' copies would be large, or
         slow to make in processes that have yet to run anything."""
-        self._wanted[module] = None
+        self._wanted |= dict.fromkeys(modules)
         size, usable = (
             sum(map(LIBRARIES.__getitem__, self._wanted)),
             self._common.store.ledger.usable,
@@ -354,7 +363,7 @@ class Line:
         if self.epoch or isinstance(self._step, Context) or not (self.template or self.base):
             return False
         self.close()
-        self._wanted, self._shared, self._lacks = {}, set(), []
+        self._wanted, self._shared, self._lacks, self.is_early = {}, set(), [], False
         return True
 
     def _fork(self, origin: Process | None) -> Process:

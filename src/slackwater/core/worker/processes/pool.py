@@ -74,6 +74,9 @@ class Pool:
             return None
         if task.run.sets_up:
             return line.idle_base()
+        if line.is_early and line.is_importing:  # it would import for itself
+            return None
+        line.is_early = False
         if self.least_depth and task.run.depth < self.least_depth:
             return None
         if task.stored and (keeper := self.keeper_for(task)):

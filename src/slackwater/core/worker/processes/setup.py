@@ -69,6 +69,8 @@ class SetUp:
         """None while the task must wait for its user's line to begin."""
         user, everyones = run.user, self.everyones
         self._asking = user
+        if everyones.is_early and (run.sets_up or user in self._files.plugins):
+            everyones.evict()  # set-up comes before any import
         if run.sets_up and not run.is_personal:
             return everyones
         if line := self._of_users.get(user):
