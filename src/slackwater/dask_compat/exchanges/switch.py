@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
+from typing import Any
 
 from dask.base import get_scheduler
 
@@ -13,13 +14,20 @@ _declaring = ContextVar("declaring", default=False)
 
 def is_on() -> bool:
     """True within `declaring`, and while Dask's scheduler is one that `runs_exchanges`."""
-    if _declaring.get():
-        return True
+    return _declaring.get() or runs_exchanges(_scheduler())
+
+
+def slots() -> int:
+    """How many tasks the cluster can run at once, or 0 unless Dask's scheduler is one of ours."""
+    client = getattr(_scheduler(), "__self__", None)
+    return int(client.ask("size")[2]) if runs_exchanges(client) and hasattr(client, "ask") else 0
+
+
+def _scheduler() -> Any:
     try:
-        get = get_scheduler()
+        return get_scheduler()
     except RuntimeError:  # a cluster is asked for, and there is no client yet
-        return False
-    return runs_exchanges(get)
+        return None
 
 
 def is_for_us(scheduler: object) -> bool:

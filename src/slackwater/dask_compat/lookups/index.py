@@ -1,6 +1,6 @@
 """A hash index of a table's keys, made only of arrays, so tasks map it and load nothing.
 
-Stored indexes name this module. A change to the layout of slots, or to a hash, needs a new class.
+Stored indexes name this module. A change to the layout of buckets, or to a hash, needs a new class.
 """
 
 from __future__ import annotations
@@ -13,22 +13,23 @@ import numpy as np
 from slackwater.dask_compat.lookups.keys import Part, UnlikeKeysError, Words, converted, kind_of
 from slackwater.exchange.native import call
 
-SLOT = np.dtype([("word", np.int64), ("group", np.uint32)])
+BUCKET_BYTES = 64
+WORDS_A_BUCKET = 3  # on average, of the five that it can hold
 MOST_ROWS = 2**31  # so that two rows' numbers fit in a word
-IN_CACHE = 1 << 15  # slots. Up to this many they are kept sparse, which spares wrong branches
+IN_CACHE = 1 << 12  # buckets. Up to this many have one word each, so that hardly any is full
 
 
 @dataclass(slots=True, frozen=True)
 class Index:
     """The table's rows that have equal keys are a group. Groups are in order of their first rows.
 
-    A slot holds a lone key that fits in a word, and otherwise a hash, which no two groups share.
+    A bucket holds lone keys that fit in a word, and otherwise hashes, which no two groups share.
     """
 
     kinds: list[Any]  # of each key
     has_nulls: list[bool]
-    slots: Any
-    known: list[Part]  # each group's keys, if the slots hold hashes
+    buckets: Any
+    known: list[Part]  # each group's keys, if the buckets hold hashes
     rows: Any = None  # those of each group in turn, or None if each group is one row
     starts: Any = None  # of each group among them, and their end
     most_matches: int = 1
@@ -42,9 +43,9 @@ class Index:
         has_nulls = [nulls is not None for _, nulls in columns]
         parts = _parts(columns, has_nulls)
         words, known = _words(parts), [] if _is_one_word(parts) else parts
-        slots, groups, count = _filled(words)
+        buckets, groups, count = _filled(words)
         if count == len(words):
-            return cls(kinds, has_nulls, slots, known)
+            return cls(kinds, has_nulls, buckets, known)
         rows = in_order(groups, np.arange(len(groups)))[1].astype(np.uint32)
         sizes = np.bincount(groups)
         starts = np.concatenate([[0], np.cumsum(sizes)])
@@ -53,8 +54,8 @@ class Index:
         if known and _confirmed(groups.astype(np.intp), parts, known).min() < 0:
             raise UnlikeKeysError  # two keys have one hash
         if 2 * count < len(words):
-            slots = _filled(words[firsts])[0]
-        return cls(kinds, has_nulls, slots, known, rows, starts, int(sizes.max()))
+            buckets = _filled(words[firsts])[0]
+        return cls(kinds, has_nulls, buckets, known, rows, starts, int(sizes.max()))
 
     def groups(self, keys: list[Any]) -> Any:
         """The group that has each row's keys, or -1."""
@@ -64,7 +65,7 @@ class Index:
         parts = _parts(columns, self.has_nulls)
         words = _words(parts)
         groups = np.empty(len(words), np.intp)
-        call("find_slots", len(words), words, self.slots, self.slots.size // SLOT.itemsize, groups)
+        call("find_words", len(words), words, self.buckets, len(self.buckets), groups)
         for (_, nulls), can_match in zip(columns, self.has_nulls, strict=True):
             if nulls is not None and not can_match:
                 groups[nulls] = -1
@@ -133,10 +134,12 @@ def _words(parts: list[Any]) -> Any:
 
 
 def _filled(words: Any) -> tuple[Any, Any, int]:
-    """The slots, each word's group, and how many groups there are."""
-    size = max(len(words) * 3 // 2, min(8 * len(words), IN_CACHE))
-    slots, groups = np.zeros(size * SLOT.itemsize, np.uint8), np.empty(len(words), np.uint32)
-    return slots, groups, call("fill_slots", len(words), words, slots, size, groups)
+    """The buckets, each word's group, and how many groups there are."""
+    size = max(len(words) // WORDS_A_BUCKET, min(len(words), IN_CACHE))
+    memory, groups = np.zeros((size + 1) * BUCKET_BYTES, np.uint8), np.empty(len(words), np.uint32)
+    aligned = memory[-memory.ctypes.data % BUCKET_BYTES :][: size * BUCKET_BYTES]
+    count = call("fill_buckets", len(words), words, aligned, size, groups)
+    return aligned.reshape(size, BUCKET_BYTES), groups, count
 
 
 def _confirmed(groups: Any, parts: list[Part], known: list[Part]) -> Any:

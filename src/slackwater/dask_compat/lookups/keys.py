@@ -101,7 +101,7 @@ def converted(values: Any, kind: Any) -> tuple[Part, Any]:
     """
     dtype = values.dtype
     if isinstance(kind, str):
-        return _text(values)
+        return text_of(values)
     if isinstance(kind, pd.ArrowDtype) and dtype == kind:
         return _arrow_numbers(values.__arrow_array__())
     if _are_integers(dtype, kind):
@@ -116,6 +116,24 @@ def converted(values: Any, kind: Any) -> tuple[Part, Any]:
     if _is_number(dtype) and _is_number(kind) and "f" in (dtype.kind, kind.kind):
         return _floats(values, kind)
     raise UnlikeKeysError
+
+
+def roughly(values: Any) -> tuple[str, Part]:
+    """Its family, and a form in which equal keys of that family agree, whatever their types."""
+    dtype = values.dtype
+    if _is_text(dtype) or isinstance(dtype, pd.CategoricalDtype):
+        return _TEXT, text_of(values)[0]
+    if isinstance(dtype, np.dtype) and dtype.kind in "iu":
+        return "numbers", Words(values.astype(np.float64).view(np.int64))
+    if _is_number(dtype):
+        return "numbers", _floats(values, dtype)[0]
+    if _are_integers(dtype):
+        return roughly(values.to_numpy(np.float64, na_value=np.nan))
+    return str(dtype), converted(values, dtype)[0]
+
+
+def is_arrow_text(values: Any) -> bool:
+    return isinstance(values, pd.arrays.ArrowExtensionArray) and _is_text(values.dtype)
 
 
 def _is_text(dtype: Any) -> bool:
@@ -163,7 +181,7 @@ def _arrow_numbers(column: Any) -> tuple[Words, Any]:
     return _words(numbers.fill_null(0).to_numpy()), _nulls(array)
 
 
-def _text(values: Any) -> tuple[Text, Any]:
+def text_of(values: Any) -> tuple[Text, Any]:
     array = _strings(values)
     return Text.of(array.fill_null("") if array.null_count else array), _nulls(array)
 

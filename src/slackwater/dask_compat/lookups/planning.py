@@ -1,7 +1,7 @@
 """Gives each lookup table a task of its own, and another that builds its index.
 
-Expressions keep their names, since Dask seeds its sampling with them. They are shared with other
-graphs, so only copies are changed.
+Other expressions are given quicker functions with the same results. They keep their names, since
+Dask seeds its sampling with them.
 """
 
 from __future__ import annotations
@@ -13,13 +13,16 @@ from typing import Any, ClassVar
 import pandas as pd
 from dask.dataframe.dask_expr._expr import Expr, Fused, Isin, Map, _DelayedExpr
 from dask.dataframe.dask_expr._merge import BlockwiseMerge, BroadcastJoin
-from dask.dataframe.multi import _merge_chunk_wrapper
+from dask.dataframe.dask_expr._shuffle import AssignPartitioningIndex
+from dask.dataframe.multi import _merge_chunk_wrapper, _split_partition
 from dask.task_spec import DataNode, Task, TaskRef
 from dask.tokenize import tokenize
 
 from slackwater.dask_compat.expansion.frames import uniform
-from slackwater.dask_compat.lookups import merging, series
+from slackwater.dask_compat.lookups import labels, merging, series
+from slackwater.dask_compat.lookups.exprs import Constant, changed, new
 from slackwater.dask_compat.lookups.merging import LEFT, RIGHT
+from slackwater.dask_compat.lookups.sifting import sifted_sides
 from slackwater.dask_compat.private import convert_legacy_task
 
 Layer = dict[Hashable, Any]
@@ -28,24 +31,15 @@ Layer = dict[Hashable, Any]
 def expressions(top: Any) -> list[Any]:
     """In place of `top.walk()`: those whose layers make up its graph."""
     found: dict[str, Any] = {}
-    waiting = [top]
+    waiting, sifted = [top], sifted_sides(top)
     while waiting:
         if (expr := waiting.pop())._name not in found:
-            expr = found[expr._name] = _planned(expr)
+            expr = found[expr._name] = _planned(expr, sifted)
             waiting += expr.dependencies()
     return list(found.values())
 
 
-class _Constant(Expr):
-    """Every partition of its user takes all of it."""
-
-    ndim = 0
-
-    def _divisions(self) -> tuple[None, None]:
-        return None, None
-
-
-class _Indexes(_Constant):
+class _Indexes(Constant):
     """One for each partition of the table."""
 
     _parameters: ClassVar[list[str]] = ["table", "function", "arguments"]
@@ -61,7 +55,7 @@ class _Indexes(_Constant):
         return Task(name, self.function, TaskRef((self.table._name, index)), *self.arguments)
 
 
-class _Mapper(_Constant):
+class _Mapper(Constant):
     """A series that would otherwise be an argument of each task."""
 
     _parameters: ClassVar[list[str]] = ["value", "user"]
@@ -74,17 +68,23 @@ class _Mapper(_Constant):
         return DataNode(name, self.value)
 
 
-def _planned(expr: Any) -> Any:
+def _planned(expr: Any, sifted: dict[str, Any]) -> Any:
+    if type(expr) is Fused:
+        return _fused(expr, sifted)
+    if type(expr) is BlockwiseMerge:
+        sides = (sifted.get(each._name, each) for each in expr.operands[:2])
+        return _merge(changed(expr, [*sides, *expr.operands[2:]]))
     plan = _PLANS.get(type(expr))
     return plan(expr) if plan else expr
 
 
-def _fused(fused: Any) -> Any:
+def _fused(fused: Any, sifted: dict[str, Any]) -> Any:
     """Dask would make a member that has one partition again in every task."""
-    members = [_planned(e) for e in fused.exprs if e.npartitions > 1 or fused.npartitions == 1]
+    wide = (each for each in fused.exprs if each.npartitions > 1 or fused.npartitions == 1)
+    members = [_planned(sifted.get(each._name, each), sifted) for each in wide]
     inside = {each._name for each in members}
     taken = (other for each in members for other in each.dependencies())
-    return _copy(fused, [members, *(each for each in taken if each._name not in inside)])
+    return changed(fused, [members, *(each for each in taken if each._name not in inside)])
 
 
 def _merge(merge: Any) -> Any:
@@ -103,7 +103,7 @@ def _merge(merge: Any) -> Any:
         inputs = (merge._blockwise_arg(each, at) for each in (*sides, *indexes))
         return Task(name, function, *inputs, **options)
 
-    return _copy(merge, [*merge.operands, *indexes], _task=task)
+    return changed(merge, [*merge.operands, *indexes], _task=task)
 
 
 def _broadcast(join: Any) -> Any:
@@ -112,14 +112,16 @@ def _broadcast(join: Any) -> Any:
         return join
     indexes = _index_of((join.left, join.right)[table], table, join.kwargs)
     layer = partial(_with_indexes, join, table, indexes._name)
-    return _copy(join, [*join.operands, indexes], _layer=layer)
+    return changed(join, [*join.operands, indexes], _layer=layer)
 
 
 def _with_indexes(join: Any, table: int, indexes: str) -> Layer:
     """Dask has a task for each pair of partitions, so no task needs all of the table."""
     layer: Layer = join._layer()
     for key, call in layer.items():
-        if call[1] is _merge_chunk_wrapper:
+        if call[0] is _split_partition:
+            layer[key] = labels.split_partition, *call[1:]
+        elif call[1] is _merge_chunk_wrapper:
             sides, options = call[2:]
             keys = {each[1] if callable(each[0]) else each for each in sides}
             left, right = (convert_legacy_task(None, each, keys) for each in sides)
@@ -129,7 +131,11 @@ def _with_indexes(join: Any, table: int, indexes: str) -> Layer:
 
 
 def _index_of(frame: Any, side: int, options: dict[str, Any]) -> Any:
-    return _new(_Indexes, frame, merging.index_of, [merging.labels_of(side, options)])
+    return new(_Indexes, frame, merging.index_of, [merging.labels_of(side, options)])
+
+
+def _labels(assign: Any) -> Any:
+    return changed(assign, assign.operands, operation=labels.assign_labels)
 
 
 def _isin(isin: Any) -> Any:
@@ -139,8 +145,8 @@ def _isin(isin: Any) -> Any:
     given = type(values) is _DelayedExpr and getattr(values.obj, "_obj", None)
     if isinstance(given, Sized) and len(given) < series.LEAST_VALUES:
         return isin
-    operands = [isin.frame, values, _new(_Indexes, values, series.index_of_values, [])]
-    return _copy(isin, operands, operation=series.isin, _args=operands)
+    operands = [isin.frame, values, new(_Indexes, values, series.index_of_values, [])]
+    return changed(isin, operands, operation=series.isin)
 
 
 def _map(mapped: Any) -> Any:
@@ -150,35 +156,21 @@ def _map(mapped: Any) -> Any:
     if type(mapper) in (dict, pd.Series) and len(mapper) >= series.LEAST_VALUES:
         if type(mapper) is dict and set(map(type, mapper)) not in ({int}, {str}):
             return mapped
-        mapper = _new(_Mapper, pd.Series(mapper), mapped._name)  # as pandas would, in each task
+        mapper = new(_Mapper, pd.Series(mapper), mapped._name)  # as pandas would, in each task
     elif not isinstance(mapper, Expr) or mapper.npartitions > 1:
         return mapped
-    index = _new(_Indexes, mapper, series.index_of_mapper, [])
+    index = new(_Indexes, mapper, series.index_of_mapper, [])
     arguments = [frame, mapper, mapped.operand("na_action"), index]
     operands = [frame, mapper, *options, index]
-    return _copy(mapped, operands, operation=series.map_values, _args=arguments)
+    return changed(mapped, operands, operation=series.map_values, _args=arguments)
 
 
 def _is_wide_series(expr: Any) -> bool:
     return type(expr._meta) is pd.Series and expr.npartitions > 1
 
 
-def _new(kind: Any, *operands: Any) -> Any:
-    """Dask's own way would hash the operands, and look in them for collections."""
-    expr = object.__new__(kind)
-    vars(expr).update(operands=list(operands), _determ_token=None)
-    return expr
-
-
-def _copy(expr: Any, operands: list[Any], **attributes: Any) -> Any:
-    copy = _new(type(expr))
-    vars(copy).update(vars(expr), operands=operands, **attributes)
-    return copy
-
-
 _PLANS: dict[type, Callable[[Any], Any]] = {
-    Fused: _fused,
-    BlockwiseMerge: _merge,
+    AssignPartitioningIndex: _labels,
     BroadcastJoin: _broadcast,
     Isin: _isin,
     Map: _map,

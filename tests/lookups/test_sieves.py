@@ -1,0 +1,75 @@
+"""Sifting the large side of a merge changes none of its partitions."""
+
+import random
+
+import dask.dataframe as dd
+import numpy as np
+import pandas as pd
+import pytest
+
+from slackwater.dask_compat.lookups import sieves, sifting
+from slackwater.exchange import sharing
+
+from ..exchange.test_differential import SEEDS, check, describe_with_blocks, parts, random_frame
+from .test_against_pandas import KINDS, two_kinds
+
+pytestmark = pytest.mark.skipif(not sifting.IS_EXACT, reason="nothing is sifted")
+
+
+def describe(part):
+    return describe_with_blocks(part), sharing.by_rows(part)
+
+
+def with_key(frame, pick, key_kinds, spread):
+    """Its type may vary from partition to partition."""
+    seed = pick.getrandbits(32)
+
+    def keyed(part, partition_info):
+        rng = np.random.default_rng([seed, partition_info["number"]])
+        key = pd.Series(KINDS[rng.choice(key_kinds)](rng.integers(0, spread, len(part))))
+        return part.assign(key=key.array if key.dtype != object else key.to_numpy())
+
+    return frame.map_partitions(
+        keyed, meta=keyed(frame._meta, {"number": 0}), enforce_metadata=False
+    )
+
+
+def random_merge(pick):
+    own, theirs = two_kinds(pick) if pick.random() < 0.6 else [pick.choice(["int", "str"])] * 2
+    mixed = [own] * 5 + [theirs] * (pick.random() < 0.3)
+    large = with_key(random_frame(pick, pick.choice([8, 9, 34])), pick, mixed, 60)
+    small = with_key(random_frame(pick, 2), pick, [theirs], pick.choice([3, 20]))
+    options = {"on": pick.choice(["key", "key", "k", ["key", "k"]]), "broadcast": False}
+    if pick.random() < 0.6:
+        return large.merge(small, pick.choice(["inner", "right", "leftsemi"]), **options)
+    return small.merge(large, pick.choice(["inner", "left"]), **options)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_merges_of_any_types(seed, monkeypatch):
+    monkeypatch.setattr(sifting, "LEAST_UNSIFTED", 1)
+    check(lambda: random_merge(random.Random(seed)), describe, all_hops=[1])
+
+
+@pytest.mark.parametrize("fuse", [False, True])
+@pytest.mark.parametrize("kind", ["int", "string"])
+def test_few_rows_are_sent_that_match_nothing(kind, fuse, monkeypatch):
+    def keys(start, step, count):
+        return pd.DataFrame({"k": KINDS[kind](np.arange(count) * step + start * 5 + 1)})
+
+    def build():
+        large = dd.from_map(keys, range(32), args=[5, 2000], meta=keys(0, 1, 0))
+        small = dd.from_map(keys, [0, 1], args=[100, 100], meta=keys(0, 1, 0))
+        return large.merge(small, on="k", broadcast=False).optimize(fuse)
+
+    sent, sifted = [], sieves.sifted
+    monkeypatch.setattr(sieves, "sifted", lambda *a: sent.append(len(kept := sifted(*a))) or kept)
+    assert list(map(describe, parts(build, 1))) == list(map(describe, parts(build, 0)))
+    assert [count < 400 for count in sorted(sent)] == [True] * 16 + [False] * 16
+
+
+def test_keys_that_would_not_fit_make_no_sieve(monkeypatch):
+    frame = pd.DataFrame({"k": np.arange(1000)})
+    monkeypatch.setattr(sieves, "memory_limit", lambda: 100_000)
+    assert sieves.sieve_of(*[sieves.hashes_of(frame, "k", 4)] * 4) is not None
+    assert sieves.sieve_of(*[sieves.hashes_of(frame, "k", 5)] * 5) is None
