@@ -40,6 +40,7 @@ QUESTIONS = {
         for verb in ("status", "workers", "size", "has_what", "history", "processing", "users")
     },
     "writers_ended": ({}, EVERYONE),
+    "expect": ({"modules": ["pandas", "no library"]}, EVERYONE),
     "datasets": ({}, EVERYONE),
     "dataset": ({"name": "table"}, EVERYONE),
     "who_has": ({"keys": [2 << 32]}, EVERYONE),

@@ -1,7 +1,7 @@
 """Tells new workers which libraries to import, while the client still imports them and plans.
 
 Otherwise a worker's processes each import them in their first task, and that may be long in coming:
-all of a job may wait for one lookup table. See journal/lake-night.md.
+all of a job may wait for one lookup table. See journal/imports-ahead.md.
 """
 
 from __future__ import annotations

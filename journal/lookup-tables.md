@@ -1,0 +1,70 @@
+# A dataframe's lookup table
+
+## The problem
+
+A night read 128 Parquet files from S3, merged them with a table of 6 million rows, kept the result,
+grouped it and wrote scores. It took 81 s on 16 cores, where one process of Polars takes 11. Two
+causes were in the merge. Dask's fusion put the table's read into every task. And pandas hashed all
+6 million keys in every task, which took 1.9 s, or 3.5 s with text keys, for a partition whose other
+work takes 0.8.
+
+## Making the table once
+
+`compute` never had the fault, since it does not use Dask's fusion. Switching that off for `persist`
+would rename expressions, and their names seed the sampling of divisions. So a fused expression keeps
+its name, and is replaced by a copy without its one-partition members while the graph is built. The
+same trick then gives a merge one more input. Everything that plans from the list of expressions sees
+the table and its index as ordinary ones.
+
+## The index
+
+It must be flat arrays, so that it is mapped and spilled like any result. Milliseconds of one core of
+a busy machine, for 6 million integer keys and a partition of 1.35 million rows:
+
+| | Build | Look up | |
+|---|--:|--:|---|
+| pandas' merge | | 1,908 | Builds each time |
+| Arrow's `index_in` | | 1,373 | Builds each time, and gives no table back |
+| pandas' `Index.get_indexer` | 1,195 | 191 | Its table is private to a process |
+| `argsort` and `searchsorted` | 1,347 | 1,175 | 327 if the partition's keys are sorted first |
+| Open addressing in NumPy | 562 | 70 | No text: neither NumPy nor Arrow can hash it |
+| C: slots of 12 bytes, probed one by one | 230 | 65 | In the night. Misses took 43 ns, in wrong branches |
+| **C: buckets of five, a cache line each** | **154** | **32** | Text: 196 and 77 |
+
+NumPy would have done for integers, but its build is on the night's critical path, and text needs C
+anyway. The C knows only 64-bit words. Text and several keys are hashed to a word, and each match is
+then compared with the table's key, so the answer is exact. If two of the table's own keys share a
+hash, there is no index.
+
+**pandas still makes the result.** It is handed the matching rows in place of finding them, so types,
+suffixes, indexes and blocks need no second copy of its rules. Calling it on just the matching part
+of the table would have needed no private name, but hashes each partition again, at about 300 ms.
+
+Merges of shuffled partitions use the same code, with an index of the smaller side built on the spot.
+
+### What random tests found
+
+- pandas 2.2 disorders an inner merge that drops as many rows as it repeats. Those go back to it.
+- I took `map` to be a look-up and a `take`. In pandas 3.1 each type then converts the result in its
+  own way. So only the `get_indexer` within it is replaced.
+- pandas casts `int64` keys down to a `uint8` index, so 2⁶⁰ + 26 matches 26. Signed keys with
+  unsigned ones are left to it, since one machine's answer is the rule.
+
+## Choosing a row's partition
+
+Dask hashes keys with pandas, which makes an object of each distinct text. For 1.35 million rows:
+
+| Milliseconds | Dask | Now | How |
+|---|--:|--:|---|
+| Integers | 25 | 11 | pandas' own functions, on 32,768 rows at a time, which stay in the cache |
+| Text | 526 | 36 | SipHash in C, on Arrow's bytes |
+
+C for integers would save 7 ms more, and be one more copy of pandas' hash. The one for text is checked
+against pandas in each process, because a source that pandas hashes must agree with one that we do.
+
+## Not done
+
+- A table's text key is copied into its index, which makes that stand alone.
+- A table of several partitions that Dask broadcasts keeps Dask's task for each pair of partitions.
+  One task for all would store less, but would need the whole table to fit.
+- A group-by's `factorize` could use the index too. It would save 25 of the 800 ms of a file.

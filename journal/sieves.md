@@ -1,0 +1,36 @@
+# Sifting a merge's large side
+
+## The problem
+
+A table of eight partitions is too many for Dask to broadcast, so both sides are shuffled. When it
+matched an eighth of the rows, the other seven eighths were still cut, stored, spilled, sent, joined
+and looked up. That was 9 of the night's 22 core-seconds at a quarter of its size.
+
+## The design
+
+A Bloom filter of the small side's keys is a hot input of the large side's sources. With four bits of
+one word for each key, and 11 bits a key, 14.0% of rows passed where 12.5% matched. Sifting 1.35
+million rows takes 17 ms, or 27 with text keys. A sample of 2,048 rows comes first, so a partition
+whose rows all match pays almost nothing.
+
+| Where the keys come from | For | Against |
+|---|---|---|
+| **The small side's sources** | The shuffles stay as they are | Each source is stored once more |
+| Its shuffled outputs | Each can see whether its keys repeat | They can't be left unopened, so a skewed one can't be cut |
+| A section of its blocks | Nothing more is stored | The exchange's two hops would have to carry it |
+
+**Slots would idle** while the small side is read, which is a loss when all rows match. So the last
+partition for each slot does not wait for the sieve. A merge is not sifted if that is over half.
+
+## Keeping the result exact
+
+I assumed that dropping unmatched rows could not show. It can, in four ways.
+
+| What shows | Answer |
+|---|---|
+| An output's types depend on which sources sent it rows, and its layout on whether they sent several | Each source still sends each output up to two unmatched rows |
+| If a merge drops no row, pandas does not copy its columns | The same rows |
+| Another source's floats can turn this one's integers into floats, which then match more | Numbers are hashed as floats |
+| pandas 2.2 disorders a merge that drops as many rows as it repeats, and ignores all-null pieces when it chooses a type | Nothing is sifted before pandas 3.1 |
+
+The sifted side's tasks have new keys, since another graph may want the whole shuffle.
