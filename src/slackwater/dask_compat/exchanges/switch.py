@@ -19,7 +19,7 @@ def is_on() -> bool:
 
 def slots() -> int:
     """How many tasks the cluster can run at once, or 0 unless Dask's scheduler is one of ours."""
-    client = getattr(_scheduler(), "__self__", None)
+    client: Any = getattr(_scheduler(), "__self__", None)
     return int(client.ask("size")[2]) if runs_exchanges(client) and hasattr(client, "ask") else 0
 
 
