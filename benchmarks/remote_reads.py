@@ -1,131 +1,177 @@
-"""Times Dask's readers on a stand-in for S3 that answers each request after 100 ms.
+"""Times nights that read and write a stand-in for S3: 40 ms a request, and 80 MB/s a connection.
 
-python -m benchmarks.remote_reads slackwater distributed
+python -m benchmarks.remote_reads slackwater distributed [--nights csv zarr] [--busy 0.2]
+
+Each night has a new cluster. `--busy` is the share of requests that are answered with 503.
 """
 
 from __future__ import annotations
 
+import argparse
+import asyncio
 import contextlib
-import http.server
 import importlib
 import multiprocessing
-import sys
+import os
+import random
+import socket
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from bisect import insort
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
-from urllib.parse import parse_qs, urlsplit
 
-LATENCY, FILES, ROWS = 0.1, 400, 50_000
-WORKERS, SLOTS, CAP = 2, 2, "4GiB"
+import dask.array as da
+import dask.dataframe as dd
+import numpy as np
+import pandas as pd
+from aiohttp import web
 
+from benchmarks.lake import bucket
 
-class Bucket(http.server.SimpleHTTPRequestHandler):
-    """Serves a folder's folders as buckets, to be read and listed."""
-
-    protocol_version, disable_nagle_algorithm = "HTTP/1.1", True
-    root: Path
-    latency: float
-
-    def do_GET(self) -> None:
-        time.sleep(self.latency)
-        url, status = urlsplit(self.path), 200
-        path = self.root / url.path.lstrip("/")
-        if "list-type" in url.query:
-            body = _listing(path, parse_qs(url.query).get("prefix", [""])[0])
-        elif not path.is_file():
-            status, body = 404, b"<Error><Code>NoSuchKey</Code></Error>"
-        elif span := self.headers.get("Range"):
-            start, end = map(int, span.removeprefix("bytes=").split("-"))
-            status, body = 206, path.read_bytes()[start : end + 1]
-        else:
-            body = path.read_bytes()
-        self.send_response(status)
-        self.send_header("Content-Length", str(len(body)))
-        self.send_header("ETag", '"0"')
-        self.end_headers()
-        if self.command == "GET":
-            self.wfile.write(body)
-
-    do_HEAD = do_GET
-
-    def log_message(self, *_: Any) -> None:
-        pass
+WORKERS, SLOTS, CAP = 1, 4, "2GiB"
+SCALE = 1.0  # of the number of files
 
 
-def _listing(bucket: Path, prefix: str) -> bytes:
-    rows = [
-        f"<Contents><Key>{each.relative_to(bucket)}</Key><Size>{each.stat().st_size}</Size>"
-        '<ETag>"0"</ETag></Contents>'
-        if each.is_file()
-        else f"<CommonPrefixes><Prefix>{each.relative_to(bucket)}/</Prefix></CommonPrefixes>"
-        for each in sorted(bucket.glob(f"{prefix}*"))
-    ]
-    count = f"<KeyCount>{len(rows)}</KeyCount>"
-    return f"<ListBucketResult>{count}{''.join(rows)}</ListBucketResult>".encode()
+class Folder(bucket.Bucket):
+    """Serves a folder's files as any bucket, and whatever is written to it."""
 
+    busy = 0.0
 
-class _Server(http.server.ThreadingHTTPServer):
-    request_queue_size = 256
-
-    def handle_error(self, *_: Any) -> None:
-        pass
+    async def _answer(self, request: web.Request) -> web.StreamResponse:
+        await asyncio.sleep(bucket.SECONDS_A_REQUEST)
+        key = request.match_info["key"].lstrip("/")
+        if random.random() < self.busy:
+            await request.read()
+            return bucket._xml("Error", "<Code>SlowDown</Code>", status=503)
+        if not key:
+            return self._listing(request, self._names)
+        if request.method in ("PUT", "POST"):
+            answer = await self._write(request, path := self._outputs / key.replace("/", "-"))
+            if path.exists() and key not in self._inputs:
+                self._inputs[key], self._sizes[path] = path, path.stat().st_size
+                insort(self._names, key)
+            return answer
+        if key not in self._inputs:
+            return bucket._xml("Error", "<Code>NoSuchKey</Code>", status=404)
+        return await self._read(request, self._inputs[key])
 
 
 @contextlib.contextmanager
-def serving(root: Path, latency: float) -> Iterator[dict[str, Any]]:
+def serving(root: Path, latency: float, busy: float = 0.0) -> Iterator[dict[str, Any]]:
     """Gives its storage options."""
-    Bucket.root, Bucket.latency = root, latency
-    with _Server(("127.0.0.1", 0), Bucket) as server:
-        process = multiprocessing.get_context("fork").Process(target=server.serve_forever)
-        process.start()
+
+    def serve() -> None:
+        bucket.SECONDS_A_REQUEST, Folder.busy = latency, busy
+        files = {str(each.relative_to(root)): each for each in root.rglob("*") if each.is_file()}
+        app = web.Application(client_max_size=1 << 40)
+        app.router.add_route("*", "/{bucket}{key:.*}", Folder(files, Path(outputs))._answer)
+        web.run_app(app, sock=listener, print=None, loop=asyncio.new_event_loop())
+
+    listener = socket.create_server(("127.0.0.1", 0), backlog=1024)
+    with listener, tempfile.TemporaryDirectory() as outputs:
+        (process := multiprocessing.get_context("fork").Process(target=serve)).start()
         try:
-            url, region = f"http://127.0.0.1:{server.server_port}", {"region_name": "us-east-1"}
-            yield {"key": "dummy", "secret": "dummy", "endpoint_url": url, "client_kwargs": region}
+            url, region = f"http://127.0.0.1:{listener.getsockname()[1]}", "us-east-1"
+            keys = {"key": "dummy", "secret": "dummy", "client_kwargs": {"region_name": region}}
+            yield {**keys, "endpoint_url": url}
         finally:
             process.kill()
             process.join()
 
 
-def write(bucket: Path) -> int:
-    """The same numbers in each format. Returns their sum."""
-    import numpy as np
-    import pandas as pd
+def _table(folder: Path, kind: str, files: int, rows: int, columns: int, **options: Any) -> int:
+    """The files are links to one. Returns the sum of the column c1."""
+    numbers = np.random.default_rng(0).integers(0, 2**32, (rows, columns))
+    frame = pd.DataFrame(numbers).add_prefix("c")
+    getattr(frame, f"to_{kind}")(first := folder / f"0.{kind}", index=False, **options)
+    for number in range(1, count := max(int(files * SCALE), 2)):
+        os.link(first, folder / f"{number}.{kind}")
+    return int(frame.c1.sum()) * count
+
+
+def _array(folder: Path, chunks: int, length: int) -> int:
     import zarr
 
-    numbers = np.random.default_rng(0).integers(0, 1000, (FILES, ROWS))
-    zarr.create_array(bucket / "zarr", data=numbers, chunks=(1, ROWS))
-    for kind in "parquet", "csv":
-        (bucket / kind).mkdir()
-        for number, row in enumerate(numbers):
-            save = getattr(pd.DataFrame({"n": row}), f"to_{kind}")
-            save(bucket / kind / f"{number}.{kind}", index=False)
-    return int(numbers.sum())
+    numbers, count = np.random.default_rng(0).integers(0, 2**32, length), int(chunks * SCALE)
+    zarr.create_array(folder, shape=length * count, chunks=(length,), dtype=int)[:length] = numbers
+    for number in range(1, count):
+        os.link(folder / "c" / "0", folder / "c" / str(number))
+    return int(numbers.sum()) * count
 
 
-def jobs(options: dict[str, Any]) -> dict[str, Callable[[], Any]]:
-    import dask.array as da
-    import dask.dataframe as dd
-
-    return {
-        "parquet": lambda: dd.read_parquet("s3://data/parquet", storage_options=options).n,
-        "csv": lambda: dd.read_csv("s3://data/csv/*.csv", storage_options=options).n,
-        "zarr": lambda: da.from_zarr("s3://data/zarr", storage_options=options),
-    }
+def _all_columns(**given: Any) -> Any:
+    return dd.read_parquet("s3://data/in", **given).sum().compute().c1
 
 
-def main(systems: list[str]) -> None:
+def _five_columns(**given: Any) -> Any:
+    columns = ["c1", "c40", "c80", "c81", "c150"]
+    return dd.read_parquet("s3://data/in", **given)[columns].sum().compute().c1
+
+
+def _filtered(**given: Any) -> Any:
+    return dd.read_parquet("s3://data/in", filters=[("c0", ">=", 0)], **given).c1.sum().compute()
+
+
+def _copied(**given: Any) -> Any:
+    dd.read_parquet("s3://data/in", **given).to_parquet("s3://data/out", **given)
+    return dd.read_parquet("s3://data/out", **given).c1.sum().compute()
+
+
+def _by_day(**given: Any) -> Any:
+    rows = dd.read_parquet("s3://data/in", **given)
+    rows.assign(day=rows.c0 % 20).to_parquet("s3://data/out", partition_on="day", **given)
+    return dd.read_parquet("s3://data/out", **given).c1.sum().compute()
+
+
+def _csv(**given: Any) -> Any:
+    return dd.read_csv("s3://data/in/*.csv", blocksize="32MB", **given).c1.sum().compute()
+
+
+def _zarr(**given: Any) -> Any:
+    (da.from_zarr("s3://data/in", **given) * 2).to_zarr("s3://data/out", **given)
+    return da.from_zarr("s3://data/out", **given).sum().compute() // 2
+
+
+NIGHTS: dict[str, Any] = {  # how to make the input, and the job
+    "small-files": (lambda to: _table(to, "parquet", 1200, 10_000, 4), _all_columns),
+    "large-files": (lambda to: _table(to, "parquet", 48, 1_000_000, 8), _all_columns),
+    "wide-files": (
+        lambda to: _table(to, "parquet", 200, 40_000, 200, row_group_size=10_000),
+        _five_columns,
+    ),
+    "filters": (lambda to: _table(to, "parquet", 400, 100_000, 8), _filtered),
+    "copy": (lambda to: _table(to, "parquet", 48, 500_000, 8), _copied),
+    "partition-on": (lambda to: _table(to, "parquet", 24, 200_000, 4), _by_day),
+    "csv": (lambda to: _table(to, "csv", 12, 2_500_000, 4), _csv),
+    "small-csv": (lambda to: _table(to, "csv", 800, 5_000, 4), _csv),
+    "zarr": (lambda to: _array(to, 48, 4_000_000), _zarr),
+    "small-zarr": (lambda to: _array(to, 600, 100_000), _zarr),
+}
+
+
+def main(arguments: list[str] | None = None) -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("systems", nargs="+")
+    parser.add_argument("--nights", nargs="+", choices=NIGHTS, default=list(NIGHTS))
+    parser.add_argument("--busy", type=float, default=0.0)
+    options = parser.parse_args(arguments)
     size = {"n_workers": WORKERS, "threads_per_worker": SLOTS, "memory_limit": CAP}
-    with tempfile.TemporaryDirectory() as root, serving(Path(root), LATENCY) as options:
-        total = write(Path(root) / "data")
-        for system in systems:
-            with importlib.import_module(system).Client(**size, dashboard_address=None):
-                for name, job in jobs(options).items():
-                    numbers, began = job(), time.perf_counter()
-                    assert numbers.sum().compute() == total
+    for name in options.nights:
+        with tempfile.TemporaryDirectory() as root:
+            (folder := Path(root) / "in").mkdir()
+            make, job = NIGHTS[name]
+            total = make(folder)
+            for system in options.systems:
+                with (
+                    serving(Path(root), bucket.SECONDS_A_REQUEST, options.busy) as given,
+                    importlib.import_module(system).Client(**size, dashboard_address=None),
+                ):
+                    began = time.perf_counter()
+                    assert job(storage_options=given) == total
                     print(f"{name} on {system}: {time.perf_counter() - began:.1f} s", flush=True)
 
 
 if __name__ == "__main__":
-    main(sys.argv[1:])
+    main()
