@@ -55,7 +55,9 @@ class Folder(bucket.Bucket):
             return answer
         if key not in self._inputs:
             return bucket._xml("Error", "<Code>NoSuchKey</Code>", status=404)
-        return await self._read(request, self._inputs[key])
+        with contextlib.suppress(AttributeError, ConnectionError):  # its client wants no more
+            return await self._read(request, self._inputs[key])
+        return web.Response()
 
 
 @contextlib.contextmanager

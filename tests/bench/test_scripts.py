@@ -35,7 +35,7 @@ TINY = {
     "plot": ("", ""),
     "plugin_scopes": ("--mib 1 --tasks 2", ""),
     "policies_cost": ("", "WORKERS, CYCLES = 8, 1"),
-    "remote_reads": ("slackwater", "LATENCY, FILES, ROWS, WORKERS, SLOTS = 0, 2, 10, 1, 1"),
+    "remote_reads": ("slackwater --nights small-files", "SCALE, SLOTS = 0.002, 1"),
     "restart": ("--tasks 3000", ""),
     "scheduler_alone": (
         "--workers 1 --tasks 200 --pace-ms 1 --idle-seconds 0; "

@@ -24,7 +24,7 @@ def test_only_readers_share_a_slot(tmp_path):
         began = time.monotonic()
         return [numbers[number].compute(scheduler="sync"), os.getpid(), began, time.monotonic()]
 
-    zarr.create_array(tmp_path / "data" / "z", data=np.arange(1, 41), chunks=(1,))
+    zarr.create_array(tmp_path / "z", data=np.arange(1, 41), chunks=(1,))
     size = {"n_workers": 1, "threads_per_worker": 1, "memory_limit": "4GiB"}
     with serving(tmp_path, 0.1) as options, Client(**size, dashboard_address=None) as client:
         numbers = da.from_zarr("s3://data/z", storage_options=options)

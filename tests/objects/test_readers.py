@@ -69,6 +69,7 @@ def test_parquet_gives_dasks_frames(store, fs, small, monkeypatch, seed):
     url = draws.choice(["s3://bucket/t", "s3://bucket/t/", "s3://bucket/t/**/*.parquet", paths])
     with dask.config.set(scheduler="sync"):
         plain = dd.read_parquet(url, storage_options=store.options, **options).expr
+    type(plain)._instances.clear()  # or Dask would hand it out again
     fs.invalidate_cache()
     reader, parts = planned(store, url, **options)
     store.log.clear()

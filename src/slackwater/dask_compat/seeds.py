@@ -15,6 +15,7 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from copy import copy
 from functools import partial
+from operator import is_
 from typing import Any
 
 import numpy as np
@@ -24,7 +25,14 @@ from dask.task_spec import DataNode, Task
 from dask.tokenize import normalize_token, tokenize
 
 from slackwater.dask_compat.diverting import by_name, divert
-from slackwater.dask_compat.names import Remote, hashed_again, mark_for, recording, unmarked
+from slackwater.dask_compat.names import (
+    Abridged,
+    Remote,
+    hashed_again,
+    mark_for,
+    recording,
+    unmarked,
+)
 from slackwater.dask_compat.twins import Builder, has_twin, twin_of
 
 _TWIN = "slackwater_twin"  # the attribute of an expression that builds its twin's tasks
@@ -81,6 +89,11 @@ def label_for(expr: Any, prefix: str) -> Label:
         if any(_TWIN in vars(each) for each in expr.walk()):
             label.origin = _Origin(expr)
         return label
+    operands = [each for inner in _inputs_first(expr) for each in inner.operands]
+    is_abridged = any(isinstance(each, Abridged) and each.is_abridged for each in operands)
+    if is_abridged and not (_found(operands, Remote) or _found(operands, Delayed)):
+        label.origin = _Origin(expr)
+        return label
     blanks: dict[str, Any] = {}
 
     def left_blank(values: list[Any]) -> list[str]:
@@ -93,6 +106,8 @@ def label_for(expr: Any, prefix: str) -> Label:
     if futures := [each for each in values if isinstance(each, Remote)]:
         naming = partial(hashed_again, name, hashes, list(blanks))
         label.origin = futures[0].from_normal_forms(naming, values)
+    elif is_abridged:
+        label.origin = hashed_again(name, hashes, list(blanks), *values)
     return label
 
 
@@ -137,6 +152,9 @@ def _to_delayed(original: Any, frame: Any, optimize_graph: bool = True) -> Any:
 
 def _with_one_machines_names(top: Any, only_known: bool = False) -> Any:
     """This waits for persisted data, and hashes it the first time."""
+    for expr in _inputs_first(top) if _is_marked(top) and not only_known else ():
+        if (operands := _in_full(expr.operands)) is not expr.operands:
+            top = top.substitute(expr, type(expr)(*operands))
     for expr in list(top.walk()) if _is_marked(top) else ():
         if type(expr).__name__ != "FromGraph" or not _is_marked(expr) or _THEIRS in vars(expr):
             continue
@@ -146,6 +164,11 @@ def _with_one_machines_names(top: Any, only_known: bool = False) -> Any:
         if _RENAMED in vars(expr):
             top = top.substitute(expr, vars(expr)[_RENAMED])
     return top
+
+
+def _in_full(operands: list[Any]) -> Any:
+    new = [each.in_full() if isinstance(each, Abridged) else each for each in operands]
+    return operands if all(map(is_, new, operands)) else new
 
 
 def _renamed(expr: Any) -> Any:
@@ -220,6 +243,7 @@ def _on_one_machine(top: Any, texts: Texts) -> Any:
             new = [layer, meta, divisions, keys, prefix]
         else:
             new = _replaced(_replaced(expr.operands, Expr, rebuilt), Delayed, rekeyed)
+            new = _in_full(new)
         is_same = all(a is b for a, b in zip(new, expr.operands, strict=True))
         # Dask would hand out an expression that was made as usual to whoever asks for its name.
         made[expr._name] = expr if is_same else Expr.__new__(type(expr), *new)

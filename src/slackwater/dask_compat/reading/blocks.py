@@ -8,6 +8,7 @@ from __future__ import annotations
 from types import FunctionType
 from typing import Any
 
+from dask.tokenize import normalize_token
 from fsspec.core import OpenFile, get_fs_token_paths
 
 from slackwater.config.limits import KIB, MIB
@@ -28,6 +29,9 @@ class ListedFile(OpenFile):  # type: ignore[misc]
 
     def __reduce__(self) -> tuple[Any, ...]:
         return ListedFile, (self.fs, self.path, *self.listed)
+
+    def __dask_tokenize__(self) -> Any:
+        return normalize_token(OpenFile(self.fs, self.path))
 
     def __enter__(self) -> Any:
         """For a sample, or a block that is all of the file. s3fs would read 50 MiB ahead."""
@@ -52,7 +56,9 @@ def _read_bytes(original: Any, /, *args: Any, **kwargs: Any) -> Any:
 
 
 def _find_files(url: Any, **options: Any) -> tuple[Any, str, list[str]]:
-    fs, paths = find_files(url, lambda url: get_fs_token_paths(url, **options)[::2])
+    fs, paths = find_files(
+        url, lambda url: get_fs_token_paths(url, **options)[::2], Snapshot.globbed
+    )
     return fs, (fs.fs if type(fs) is Snapshot else fs)._fs_token, paths
 
 

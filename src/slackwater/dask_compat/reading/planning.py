@@ -13,15 +13,17 @@ import pyarrow.fs
 from dask.base import compute
 from dask.dataframe.io.parquet.arrow import ArrowDatasetEngine
 from dask.delayed import delayed
-from dask.tokenize import normalize_token, tokenize
+from dask.tokenize import normalize_dict, normalize_token, tokenize
 
 from slackwater.dask_compat.diverting import divert
 from slackwater.dask_compat.exchanges.switch import is_on
+from slackwater.dask_compat.names import Abridged, mark_for
 from slackwater.dask_compat.reading.parquet import LISTED, pieces_of
 from slackwater.dask_compat.reading.snapshots import Snapshot, find_files
 from slackwater.objects import is_plain_s3
 from slackwater.system.collector import collector_paused
 
+MOST_HASHED = 2000  # files, at 0.2 ms each. More are hashed only for a seed: see `seeds`
 FOOTERS_A_TASK = 64  # no more are read in the client
 
 _Engine: Any = ArrowDatasetEngine
@@ -30,6 +32,8 @@ _Engine: Any = ArrowDatasetEngine
 def install(module: Any) -> None:
     """Changes `dask.dataframe.dask_expr.io.parquet`."""
     divert(module.ReadParquetFSSpec._dataset_info.fget, _dataset_info)
+    normalize_token.register(_Info, attrgetter("normal_form"))
+    normalize_token.register(dict, _normalize_dict)
 
 
 def _dataset_info(original: Any, read: Any) -> Any:
@@ -42,26 +46,44 @@ def _dataset_info(original: Any, read: Any) -> Any:
             info["fs"] = snapshot.fs
             if not info["plan"]["empty"]:
                 _note_versions(info["plan"]["parts"], snapshot.listed)
+    info.is_abridged = len(info["ds"].files) > MOST_HASHED
     read._dataset_info_cache = info
     return info
 
 
 def _token(value: Any) -> str:
-    """Dask pickles every file's fragment three times, and normalises every checksum."""
+    """For Dask's cache of plans, which would pickle every file's fragment twice and load it."""
     if isinstance(value, dict):
-        return tokenize(value | {"ds": "\0".join(value["ds"].files)})
-    return tokenize(repr(value))
+        value = value | {"ds": "\0".join(value["ds"].files), "plan": None}
+    return tokenize(value)
 
 
-class _Info(dict[str, Any]):
-    """Every expression that Dask derives from a read has this among the operands of its name."""
+class _Info(dict[str, Any], Abridged):
+    """Dask hashes all of this again for each expression that it derives from a read."""
+
+    def in_full(self) -> _Info:
+        return self._full if self.is_abridged else self
 
     @cached_property
-    def token(self) -> str:
-        return _token(self | {"plan": None})
+    def _full(self) -> _Info:
+        return _Info(self)
+
+    @cached_property
+    def normal_form(self) -> Any:
+        if self.is_abridged:
+            return mark_for(_token(self))
+        return _Text(repr(normalize_dict(self)))
 
 
-normalize_token.register(_Info, attrgetter("token"))
+class _Text(str):
+    __repr__ = str.__str__
+
+
+def _normalize_dict(value: Any) -> Any:
+    """What a part says of its file has no say in any name."""
+    if LISTED in value and "piece" in value:
+        value = {name: each for name, each in value.items() if name != LISTED}
+    return normalize_dict(value)
 
 
 def _note_versions(parts: list[Any], listed: dict[str, tuple[int, str]]) -> None:
@@ -91,7 +113,7 @@ class _Planner(_Engine):  # type: ignore[misc]
             fs, paths, *others[:] = _Engine.extract_filesystem(url, system, {**dataset}, *options)
             return fs, paths
 
-        return *find_files(url, open_url), *others
+        return *find_files(url, open_url, Snapshot.matching), *others
 
     @classmethod
     def _construct_collection_plan(cls, info: dict[str, Any]) -> Any:

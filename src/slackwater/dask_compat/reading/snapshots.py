@@ -15,20 +15,27 @@ from fsspec.utils import glob_translate
 
 from slackwater.objects import is_plain_s3
 
-_SIMPLE_PATTERN = re.compile(r"(s3a?://[^*?\[:/]+/(?:[^*?\[:]*/)?)([^/:]*\*[^/:]*|\*\*/[^:]*)")
+_PATTERN = re.compile(r"(s3a?://[^*?\[:/]+/)[^:]*\*[^:]*(?<!/)")
+_MAGIC = re.compile(r"[*?\[]")
 
 
-def find_files(url: Any, open_url: Callable[[Any], tuple[Any, list[str]]]) -> tuple[Any, list[str]]:
+def find_files(
+    url: Any,
+    open_url: Callable[[Any], tuple[Any, list[str]]],
+    search: Callable[[Snapshot, str], list[str]],
+) -> tuple[Any, list[str]]:
     """The file system and paths that `open_url` gives, but on S3 the first is a `Snapshot`."""
-    match = _SIMPLE_PATTERN.fullmatch(url) if isinstance(url, str) else None
-    if match and not url.endswith("/") and is_plain_s3(fs := open_url(match[1])[0]):
+    match = _PATTERN.fullmatch(url) if isinstance(url, str) else None
+    if not (
+        match
+        and is_plain_s3(fs := open_url(match[1])[0])
+        and (paths := search(snapshot := Snapshot(fs), fs._strip_protocol(url)))
+    ):
+        fs, paths = open_url(url)
+        if not is_plain_s3(fs):
+            return fs, paths
         snapshot = Snapshot(fs)
-        if paths := snapshot.matching(fs._strip_protocol(url)):
-            return snapshot, paths
-    fs, paths = open_url(url)
-    if not is_plain_s3(fs):
-        return fs, paths
-    (snapshot := Snapshot(fs)).expect(paths, reads_all=False)
+    snapshot.expect(paths, reads_all=False)
     return snapshot, paths
 
 
@@ -43,6 +50,7 @@ class Snapshot(AbstractFileSystem):  # type: ignore[misc]
         self.listed: dict[str, tuple[int, str]] = {}  # sizes and ETags
         self._folders: dict[str, list[str]] = {}  # with all that is beneath each
         self.expect([])
+        self._infos: dict[str, dict[str, Any]] = {}  # as s3fs gave them
         self._tails: dict[str, Any] = {}
 
     def __reduce__(self) -> Any:
@@ -57,10 +65,17 @@ class Snapshot(AbstractFileSystem):  # type: ignore[misc]
         self._next = dict(pairwise(dict.fromkeys(paths)))
 
     def matching(self, pattern: str) -> list[str]:
-        start = re.split(r"[*?\[]", pattern)[0]
+        start = _MAGIC.split(pattern)[0]
+        if "/" in pattern[len(start) :] and "**" not in pattern:  # few of all beneath may match
+            return self.globbed(pattern)
         matches = re.compile(glob_translate(pattern)).match
         found = self._list(start, is_deep="**" in pattern)
         return [each for each in found if matches(each) and not each.endswith("/")]
+
+    def globbed(self, pattern: str) -> list[str]:
+        """Through s3fs, whose own description of each file `ukey` then has."""
+        found = self.fs.glob(pattern, detail=True)
+        return sorted(k for k, info in found.items() if info["type"] == "file" and k[-1] != "/")
 
     def isdir(self, path: str) -> bool:
         if path not in self._folders and (found := self._list(path.rstrip("/") + "/", True)):
@@ -83,12 +98,13 @@ class Snapshot(AbstractFileSystem):  # type: ignore[misc]
         if path not in self.listed:
             return dict(self.fs.info(path))
         size, tag = self.listed[path]
-        return {"name": path, "size": size, "ETag": tag, "type": "file"}
+        return self._infos.get(path) or {"name": path, "size": size, "ETag": tag, "type": "file"}
 
-    def ukey(self, path: str) -> Any:
-        return self.listed.get(path) or self.info(path)
-
-    checksum = ukey
+    def checksum(self, path: str) -> Any:
+        """As s3fs's, since Dask's names are made from it."""
+        if (tag := self.info(path).get("ETag")) is None:
+            return self.fs.checksum(path)
+        return int(tag.strip('"').split("-")[0], 16)
 
     def open(self, path: str, mode: str = "rb", **options: Any) -> Any:
         """As a Parquet file, whose footer is wanted."""
@@ -135,6 +151,7 @@ class Snapshot(AbstractFileSystem):  # type: ignore[misc]
         for each in infos:
             if isinstance(each, dict) and each["type"] == "file":
                 self.listed.setdefault(each["name"], (each["size"], each.get("ETag", "")))
+                self._infos.setdefault(each["name"], each)
 
     async def _fetch_tails(self, fs: Any, paths: list[str]) -> None:
         """A file that fails is opened by `fs`, which may well have a newer one."""
