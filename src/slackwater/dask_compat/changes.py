@@ -16,6 +16,7 @@ from slackwater.dask_compat import (
     relative_paths,
     seeds,
 )
+from slackwater.dask_compat.batches import arrays as pieces
 from slackwater.dask_compat.exchanges import arrays, bags, frames, writers
 from slackwater.dask_compat.reading import blocks
 from slackwater.dask_compat.writing import arrays as stores
@@ -41,6 +42,7 @@ def install() -> None:
     after_import("dask.array.image", relative_paths.install_for_images)
     after_import("dask.array.rechunk", arrays.install)
     after_import("dask.bytes.core", blocks.install)
+    after_import("dask.array", pieces.install)
     after_import("dask.bag.core", bags.install)
     after_import("dask.bag.core", partitions.install)
     after_import("dask.dataframe.dask_expr", frames.install)

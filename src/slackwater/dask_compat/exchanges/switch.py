@@ -19,8 +19,17 @@ def is_on() -> bool:
 
 def slots() -> int:
     """How many tasks the cluster can run at once, or 0 unless Dask's scheduler is one of ours."""
+    return _size()[2]
+
+
+def slot_memory() -> int:
+    """The least that any of those has, likewise."""
+    return _size()[3]
+
+
+def _size() -> list[int]:
     client: Any = getattr(_scheduler(), "__self__", None)
-    return int(client.ask("size")[2]) if runs_exchanges(client) and hasattr(client, "ask") else 0
+    return client.ask("size") if runs_exchanges(client) and hasattr(client, "ask") else [0] * 4
 
 
 def _scheduler() -> Any:
