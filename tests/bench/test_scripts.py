@@ -29,6 +29,7 @@ TINY = {
     "kept_results": ("--tasks 2000", ""),
     "links": ("1 127.0.8.1 127.0.8.2; 1 127.0.8.2 127.0.8.1", ""),
     "many_clients": ("--clients 2 --workers 1", "SECONDS = LARGE_JOB_SECONDS = 0.3"),
+    "oversize": ("--times 0 --jobs join group --systems slackwater duckdb", "PART_ROWS = 400"),
     "overshoot": ("256 1", "HOW = [(8, False, True)]"),
     "parts": ("squares --machines 1", "KEPT = 8 * BLOCK"),
     "placement": ("--seeds 1", "SCENARIOS = {'tiny': Scenario(_of(shapes.nightly, 8), 2)}"),
