@@ -37,6 +37,7 @@ class Placed(Record):
     is_changed: bool = False  # by most tasks, so keep what is needed to undo that
     imports: tuple[str, ...] = ()  # for its holder to make, as each fork has had to
     defer: bool = False  # if it has many objects, leave it to a process that can be forked
+    is_section: bool = False  # `on_disk`, where `checksum` is not that of its bytes
 
 
 class Identity(Record):

@@ -16,6 +16,7 @@ class Input(Record):
     data: bytes | None = None
     single: bool = False  # one of a kind, and held or taken by several: likely to be used again
     stays: bool = False  # see Done.stays
+    is_section: bool = False  # an exchange's output, which is gathered from its blocks
 
 
 class Run(Message):

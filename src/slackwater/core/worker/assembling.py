@@ -48,6 +48,9 @@ class Assembling:
     def received(self, event: Received) -> None:
         store, copy = self._store, event.copy
         order = self._orders.pop(copy, None)
+        if event.disk_error:
+            store.disk.failed(event.disk_error, store.now)
+            store.delete(copy)
         if order and event.address == NOWHERE and store.has(copy) and copy.key in store.uses:
             copy.busy = Busy.LOCATING
             if self._directories[order.exchange][-1][0] == NOWHERE:

@@ -6,6 +6,7 @@ from enum import IntEnum
 
 from msgspec import Struct
 
+from slackwater.config.limits import MIB
 from slackwater.protocol.exchanges import Holders, MeasureSections
 from slackwater.protocol.kits import Package
 from slackwater.protocol.memory import ToGate
@@ -13,6 +14,7 @@ from slackwater.protocol.slots import Execute, ToSlot
 from slackwater.protocol.truces import Plea
 from slackwater.protocol.workers import Source
 
+GATHER_WINDOW = 4 * MIB  # of heap, through which a copy is gathered on disk
 DISK_FULL = "the spill disk is full"  # the error of a Write that freeing other space would cure
 
 
@@ -46,6 +48,7 @@ class Copy(Struct, gc=False, eq=False):
     next_use: int = 0
     touched: float = 0.0
     assembled: bool = False  # from an exchange's blocks; never recorded, served or spilled
+    window: int = 0  # of heap, if it is gathered straight to disk, and so is never in memory
     index_digest: int = 0  # of a block's index, noted by the driver before it writes the block
     disk_damaged: bool = False  # only its bytes in memory are good
     stays: bool = False  # see Done.stays
@@ -155,7 +158,7 @@ class Fetch(Struct, gc=False):
 
 
 class Gather(Struct, gc=False):
-    """One section of each of these blocks, to the arena. Report with Received.
+    """One section of each of these blocks, to the arena or else the disk. Report with Received.
 
     What has arrived is kept for the next Gather. NOWHERE is reported only if no holder has failed.
     """

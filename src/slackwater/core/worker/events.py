@@ -107,6 +107,7 @@ class Received(Struct, gc=False):
     copy: Copy
     address: str
     intact: bool
+    disk_error: str = ""  # of a Gather to disk
 
 
 class Requested(Struct, gc=False):

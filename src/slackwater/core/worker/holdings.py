@@ -244,4 +244,6 @@ class Holdings:
             self.ledger.arena.free(copy.offset, copy.size)
         if copy.disk >= 0 or copy.packed_size or copy.disk_damaged:
             self.free_disk(copy)
-        copy.offset, copy.ready = -1, False
+        if copy.window:
+            self.ledger.charge(-copy.window)
+        copy.offset, copy.ready, copy.window = -1, False, 0

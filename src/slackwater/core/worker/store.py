@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Iterator
 
-from slackwater.core.worker.effects import Busy, Copy, Fetch, Fill, Read
+from slackwater.core.worker.effects import GATHER_WINDOW, Busy, Copy, Fetch, Fill, Read
 from slackwater.core.worker.extents import MOST_PACKED
 from slackwater.core.worker.spilling import LEAST_COMING, Spilling
 from slackwater.protocol import workers as link
@@ -93,6 +93,9 @@ class Store(Spilling):
         One that comes `beside` another generation is displaced from the start, and ends unclaimed.
         """
         copy = None if beside else self.copies.get(key)
+        if copy is not None and copy.window:  # another task left it on disk
+            self.delete(copy)
+            copy = None
         offset = self.ledger.reserve_pages(size if copy is None else copy.size, packed=True)
         assert offset is not None, "the ledger has refused what there was room for"
         if copy is None:
@@ -112,10 +115,23 @@ class Store(Spilling):
             self._owed = 0.0  # results are being used, so the forecast is over
         return copy
 
+    def bring_to_disk(self, wanted: Input) -> bool:
+        """Starts gathering an exchange's output there. The caller has checked that the window fits.
+
+        False if the disk won't take it.
+        """
+        if (start := self.reserve_disk(wanted.size)) is None:
+            return False
+        copy = Copy(wanted.key, wanted.size, wanted.checksum, disk=start, window=GATHER_WINDOW)
+        self.ledger.charge(copy.window)
+        self.insert(copy)
+        copy.busy = Busy.LOCATING
+        self.fetching += 1
+        self.outbox.append(link.Locate(copy.key, copy.checksum))
+        return True
+
     def put_on_disk(self, copy: Copy) -> bool:
         """Starts moving a task's input out of memory. False if the disk won't take it."""
-        if copy.assembled:
-            return False
         if copy.packed >= 0:
             return self.flush(copy)
         if copy.offset < 0 or copy.busy or (copy.pins and copy.disk >= 0):
@@ -130,7 +146,7 @@ class Store(Spilling):
             copy = next((e for e in self.displaced[source.key] if e.busy is Busy.LOCATING), copy)
         if copy is None or not (copy.busy is Busy.LOCATING or copy.source):
             return
-        if source.address is None:
+        if source.address is None or copy.window:
             if copy.busy is Busy.FETCHING:
                 self.effects.append(Fetch(copy, None))
             self.delete(copy)
@@ -157,7 +173,7 @@ class Store(Spilling):
         copy.busy = Busy.LOCATING  # nothing is writing to it any more
         if current and intact:
             self.fetching -= 1
-            copy.busy, copy.ready, copy.source = Busy.NO, True, None
+            copy.busy, copy.ready, copy.source = Busy.NO, not copy.window, None
             if copy.assembled:
                 self.rest(copy)
             elif copy.displaced_from:

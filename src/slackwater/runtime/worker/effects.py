@@ -119,7 +119,7 @@ class Performer:
 
     def _prepare(self, copy: effects.Copy) -> None:
         """Readies a copy's space to be filled. A packed one shares pages that are in use."""
-        if copy.size > MOST_PACKED:
+        if copy.size > MOST_PACKED and copy.offset >= 0:
             self._arena.warm(copy.offset, copy.size)
 
     def _when_done(self, work: Future[Any], events_of: EventsOf) -> None:

@@ -138,6 +138,7 @@ class Worker:
             settings.memory_limit,
             settings.slots,
             arena,
+            spill,
             sections,
             threads,
             schedulers,

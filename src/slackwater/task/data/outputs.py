@@ -7,11 +7,14 @@ import os
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from typing import Any, BinaryIO, NoReturn
 
 from xxhash import xxh3_64, xxh3_64_intdigest
 
 from slackwater.config.limits import KIB, MIB, PAGE
+from slackwater.exchange.blocks import GATHERED_HEAD
+from slackwater.exchange.stored import StoredSection
 from slackwater.protocol.base import as_checksum
 from slackwater.protocol.slots import DISK_FAILED_EXIT, Placed
 from slackwater.serialization import Serialized, deserialize
@@ -71,6 +74,9 @@ class SpillFile:
 
         If it is large, `read` may do that instead, given the file and the checked bytes.
         """
+        if placed.is_section:
+            fill = partial(self._fill, placed.offset + GATHERED_HEAD)
+            return StoredSection(placed.size - GATHERED_HEAD, fill, _leave_damage_to_the_worker)
         if placed.size <= _WINDOW_BYTES // 4:
             return deserialize(self._read_small(placed), copy=True)
         with self._open_plain(placed) as file:
@@ -122,6 +128,13 @@ class SpillFile:
             _leave_damage_to_the_worker()
         finally:
             self._bounce.madvise(mmap.MADV_DONTNEED)
+
+    def _fill(self, base: int, offset: int, buffer: memoryview) -> None:
+        offset += base
+        while buffer:
+            size = min(len(buffer), _BOUNCE_BYTES - (lead := offset % PAGE))
+            buffer[:size] = self._read(offset - lead, lead + size, lead + size)[lead:]
+            buffer, offset = buffer[size:], offset + size
 
     def _read_small(self, placed: Placed) -> memoryview:
         """A task's small inputs are spilled side by side, so one read serves many of them."""

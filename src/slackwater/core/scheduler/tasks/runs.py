@@ -49,7 +49,8 @@ def run_of(
             carried += size
             bulk += INLINE_BOOKKEEPING
         else:
-            inputs.append(Input(key, size, checksum, dep.hot, None, _is_single(dep), dep.stays))
+            kinds = _is_single(dep), dep.stays, bool(dep.task.sections)
+            inputs.append(Input(key, size, checksum, dep.hot, None, *kinds))
             bulk += STORED_BOOKKEEPING
     payload, group, options = task.payload, task.group, task.options
     bulk += COPIES * (carried + len(payload))

@@ -151,6 +151,10 @@ class SpillFile:
     def pack(self, order: Pack) -> Future[list[Written]]:
         return self._after_punching(lambda: [self._pack(order)])
 
+    def write_pages(self, pages: memoryview, position: int) -> Future[str]:
+        """Gives an error, or "" if they are written."""
+        return self._after_punching(lambda: self._write(pages, position))
+
     def flush(self, copy: Copy) -> Future[list[Flushed]]:
         pages = self._arena.view(copy.packed, copy.packed_size)
         return self._after_punching(lambda: [Flushed(copy, self._write(pages, copy.disk))])

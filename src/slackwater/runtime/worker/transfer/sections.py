@@ -166,7 +166,7 @@ class Sections:
                 return
             if not pieces:
                 yield [memoryview(b"")]
-            async with contextlib.aclosing(self._read(pieces, request.checked)) as read:
+            async with contextlib.aclosing(self.read(pieces, request.checked)) as read:
                 async for part in read:
                     yield part
 
@@ -190,11 +190,11 @@ class Sections:
 
     async def copy(self, pieces: list[Section], target: memoryview) -> None:
         """Lays the pieces end to end, and checks them. Raises OSError."""
-        async with contextlib.aclosing(self._read(pieces, True, target)) as batches:
+        async with contextlib.aclosing(self.read(pieces, True, target)) as batches:
             async for _ in batches:
                 pass
 
-    async def _read(
+    async def read(
         self, pieces: list[Section], checked: bool, target: memoryview | None = None
     ) -> AsyncGenerator[list[memoryview], None]:
         """Yields the pieces' bytes, a buffer's worth at a time. Raises OSError."""

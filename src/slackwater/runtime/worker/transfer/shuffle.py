@@ -1,13 +1,14 @@
-"""Puts one result of an exchange together in the arena, from every worker that has blocks."""
+"""Puts one result of an exchange together in the arena or on disk, from its blocks' holders."""
 
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import random
 import resource
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
 
 from slackwater.config.limits import MIB
@@ -16,15 +17,18 @@ from slackwater.core.worker.events import Received
 from slackwater.exchange import blocks
 from slackwater.net.blobs import announced_size
 from slackwater.net.bulk import Threads
+from slackwater.net.channel import Channel
 from slackwater.net.links import Pool
 from slackwater.net.schedulers import Schedulers
 from slackwater.protocol.exchanges import NOWHERE, Blocks, GetSections, Holders
 from slackwater.protocol.workers import Awaited
 from slackwater.runtime.serving import Errands
 from slackwater.runtime.worker.arena import Arena
+from slackwater.runtime.worker.spill.file import SpillFile
 from slackwater.runtime.worker.thrift import LinkThrift
+from slackwater.runtime.worker.transfer.appending import Appending, checker
 from slackwater.runtime.worker.transfer.packed_sections import receive_stretches
-from slackwater.runtime.worker.transfer.sections import Sections
+from slackwater.runtime.worker.transfer.sections import Section, Sections
 from slackwater.runtime.worker.transfer.senders import Senders
 from slackwater.serialization import buffer_head
 
@@ -47,12 +51,42 @@ class _Progress:
     done: set[int] = field(default_factory=set)  # blocks
     holders: Holders = field(default_factory=list)  # the latest directory
     requests: dict[asyncio.Task[bool], tuple[str, Blocks]] = field(default_factory=dict)
+    on_disk: Appending | None = None  # which takes one request's bytes at a time
+    turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+
+    @property
+    def has_space(self) -> bool:
+        return self.copy.offset >= 0 or self.copy.disk >= 0
 
     def claim(self, size: int) -> int:
         if self.filled + size > self.copy.size:
             raise ConnectionError("a holder sent more than the scheduler measured")
         self.filled += size
         return self.filled - size
+
+
+async def _append(
+    progress: _Progress, file: Appending, size: int, coming: Coroutine[None, None, bool]
+) -> bool:
+    """What is `coming` says whether it is intact. Unless it is, the file is left as it was."""
+    mark, filled, is_intact = file.mark(), progress.filled, False
+    try:
+        progress.claim(size)
+        is_intact = await coming
+        return is_intact
+    finally:
+        coming.close()
+        if not is_intact:
+            file.rewind(mark)
+            progress.filled = filled
+
+
+async def _received(file: Appending, channel: Channel, size: int) -> bool:
+    check, is_intact = checker(), True
+    while size:
+        await channel.receive_into(space := await file.space(size))
+        is_intact, size = check(space), size - len(space)
+    return is_intact
 
 
 def count_links(cap: int) -> int:
@@ -69,6 +103,7 @@ class Gathering:
         cap: int,
         slots: int,
         arena: Arena,
+        spill: SpillFile,
         sections: Sections,
         threads: Threads,
         schedulers: Schedulers,
@@ -76,7 +111,7 @@ class Gathering:
         ended: Callable[[Received | Awaited], None],
     ) -> None:
         self.address = ""  # this worker's own
-        self._arena = arena
+        self._arena, self._spill = arena, spill
         self._sections = sections
         self._threads = threads
         self._schedulers = schedulers
@@ -112,6 +147,10 @@ class Gathering:
     async def _gather(self, progress: _Progress, section: int) -> None:
         """Its size is exact, so once that much has come, no other block has anything for it."""
         copy, tried, failed = progress.copy, None, ""
+        head = buffer_head(copy.size - blocks.GATHERED_HEAD)
+        if copy.offset < 0 and progress.on_disk is None:
+            progress.on_disk = Appending(self._spill, copy)
+            await progress.on_disk.add(memoryview(head))
         while progress.holders is not tried and progress.filled < copy.size:
             tried = progress.holders
             failed = await self._ask_all(progress, section)
@@ -119,12 +158,15 @@ class Gathering:
             if is_stuck and tried and failed != NOWHERE:
                 await asyncio.sleep(RETRY_SECONDS)
         self._under_way.remove(progress)
-        if progress.filled == copy.size:
-            head = buffer_head(copy.size - blocks.GATHERED_HEAD)
+        if file := progress.on_disk:
+            await (file.finish() if progress.filled == copy.size else file.settle())
+            if file.error or progress.filled == copy.size:
+                return self._ended(Received(copy, "", not file.error, file.error))
+        elif progress.filled == copy.size:
             self._arena.view(copy.offset, blocks.GATHERED_HEAD)[:] = head
             self._ended(Received(copy, "", intact=True))
             return
-        self._unfinished = {k: e for k, e in self._unfinished.items() if e.copy.offset >= 0}
+        self._unfinished = {k: e for k, e in self._unfinished.items() if e.has_space}
         self._unfinished[copy.key] = progress
         self._ended(Received(copy, failed, intact=False))
 
@@ -143,14 +185,16 @@ class Gathering:
             asyncio.create_task(self._ask(progress, section, *each)): each for each in requests
         }
         await asyncio.gather(*asking, return_exceptions=True)
-        self._close_gaps(progress)
+        if not progress.on_disk:
+            self._close_gaps(progress)
         failed = (at for it, (at, _) in asking.items() if it.cancelled() or not it.result())
         return next(failed, lacking)
 
     async def _ask(self, progress: _Progress, section: int, holder: str, wanted: Blocks) -> bool:
         self._link_users[holder] += 1
         try:
-            async with self._links.setdefault(holder, asyncio.Lock()), self._turns:
+            turn = progress.turn if progress.on_disk else contextlib.nullcontext()
+            async with turn, self._links.setdefault(holder, asyncio.Lock()), self._turns:
                 if holder == self.address:
                     return await self._copy_own(progress, section, wanted)
                 return await self._fetch(progress, GetSections(section, wanted, holder))
@@ -162,12 +206,22 @@ class Gathering:
     async def _copy_own(self, progress: _Progress, section: int, wanted: Blocks) -> bool:
         try:
             pieces, size = await self._sections.locate(section, wanted)
-            start = progress.claim(size)
-            await self._sections.copy(pieces, self._view(progress, start, size))
+            if progress.on_disk:
+                await _append(progress, progress.on_disk, size, self._own(progress.on_disk, pieces))
+            else:
+                start = progress.claim(size)
+                await self._sections.copy(pieces, self._view(progress, start, size))
+                progress.regions.append((start, size))
         except OSError:
             return False
-        progress.regions.append((start, size))
         progress.done.update(key for key, _ in wanted)
+        return True
+
+    async def _own(self, file: Appending, pieces: list[Section]) -> bool:
+        async with contextlib.aclosing(self._sections.read(pieces, checked=True)) as batches:
+            async for parts in batches:
+                for part in parts:
+                    await file.add(part)
         return True
 
     async def _fetch(self, progress: _Progress, request: GetSections) -> bool:
@@ -181,7 +235,7 @@ class Gathering:
             try:
                 async with self._pool.channel(target, fresh=fresh) as channel:
                     channel.threads = self._threads
-                    is_far = channel.encrypted and target == holder
+                    is_far = channel.encrypted and target == holder and not progress.on_disk
                     request.worth = self._thrift.worth if is_far else 0.0
                     if is_far:
                         self.senders.begin(channel, holder)
@@ -189,22 +243,23 @@ class Gathering:
                         channel.send(request)
                         if (size := await announced_size(channel)) < 0:
                             return False
-                        if region is None or region[1] != size:
-                            region = progress.claim(size), size
-                        arriving = blocks.Arriving(view := self._view(progress, *region))
-                        if is_far:
-                            await receive_stretches(channel, view, arriving.seen, self._thrift)
+                        if file := progress.on_disk:
+                            coming = _received(file, channel, size)
+                            is_intact = await _append(progress, file, size, coming)
                         else:
-                            await channel.receive_into(view, arriving.seen)
+                            if region is None or region[1] != size:
+                                region = progress.claim(size), size
+                            view = self._view(progress, *region)
+                            is_intact = await self._receive(channel, view, is_far)
                         self.senders.end(channel, arrived=True)
                     finally:
                         self.senders.end(channel, arrived=False)
             except OSError:
                 continue
-            if arriving.is_intact:
+            if is_intact:
                 if direct and target != holder:
                     self._detours[holder] = time.monotonic() + DETOUR_SECONDS
-                progress.regions.append(region)
+                progress.regions += [region] if region else []
                 progress.done.update(key for key, _ in request.blocks)
                 return True
             if not request.checked:  # the holder must find out whether its block is damaged
@@ -212,6 +267,14 @@ class Gathering:
                 routes.insert(0, (target, fresh))
         self._detours.pop(holder, None)
         return False
+
+    async def _receive(self, channel: Channel, view: memoryview, is_far: bool) -> bool:
+        arriving = blocks.Arriving(view)
+        if is_far:
+            await receive_stretches(channel, view, arriving.seen, self._thrift)
+        else:
+            await channel.receive_into(view, arriving.seen)
+        return arriving.is_intact
 
     def _close_gaps(self, progress: _Progress) -> None:
         """Requests that broke off leave gaps between the regions that arrived."""
