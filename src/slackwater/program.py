@@ -172,6 +172,12 @@ class Step:
         self.keeps_views = keeps_views  # see `views.keeps_fewer`; only the first step says so
         self._expression = expression
 
+    def function(self) -> Any:
+        """That which it calls last, if that is one that can be imported. Otherwise None."""
+        call = self._expression
+        is_call = type(call) is tuple and call[0] == CALL and call[2][0] == CACHED
+        return _load_cached(call[2][1]) if is_call else None
+
     def run(self, carried: Any, values: Mapping[int, Any]) -> Any:
         """`carried` is the previous step's result, and `values` has those of `inputs`."""
         global latest_step

@@ -170,6 +170,12 @@ def test_a_join_with_a_small_table(monkeypatch, seed):
     check(monkeypatch, pick, lambda: run(join()))
 
 
+def test_a_column_that_only_its_meta_calls_categorical_is_joined_whole(monkeypatch):
+    frame = rows(pick := random.Random(0), 300, "float")
+    large = dd.from_map(frame.head, [300], meta=frame[:0].astype({"u": "category"}))
+    assert not check(monkeypatch, pick, lambda: large.merge(PRICES, on="k"), 50_000)
+
+
 @seeds(8)
 def test_an_explosion(monkeypatch, seed):
     pick = random.Random(seed)

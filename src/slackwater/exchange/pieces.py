@@ -38,6 +38,7 @@ from slackwater.exchange.rows import (
     offsets_of,
     words,
 )
+from slackwater.exchange.stored import StoredSection
 
 # Blocks store these by number.
 _KINDS: tuple[type[Column], ...] = (Fixed, Text, Chunks, Objects, Origins, Narrowed, MixedOrigins)
@@ -134,7 +135,13 @@ class Pieces:
             starts = starts[count:]
 
 
+def runs_of_pieces(sections: Any) -> Iterator[Pieces]:
+    """All of them, in order. Only a few of those on disk are in memory at a time."""
+    return map(pieces_of, sections.runs() if type(sections) is StoredSection else [sections])
+
+
 def pieces_of(sections: Any) -> Pieces:
+    sections = sections.whole() if type(sections) is StoredSection else sections
     data = np.frombuffer(sections, np.uint8)
     if (count := call("list_pieces", data, len(data), 0, 0)) < 0:
         raise ValueError("a section is cut short")

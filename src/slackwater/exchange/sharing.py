@@ -120,6 +120,13 @@ def laid(frame: Any, in_rows: set[int]) -> Any:
     return frame if by_rows(frame) == wanted else regrouped(frame, groups, wanted)
 
 
+def arranged(value: Any, groups: Groups, in_rows: set[int]) -> Any:
+    """A frame in these blocks, with these floats row by row. A series stays as it is."""
+    if value.ndim == 1:
+        return value
+    return laid(value, in_rows) if groups_of(value) == groups else regrouped(value, groups, in_rows)
+
+
 def with_groups(form: bytes, groups: Groups) -> bytes:
     """As a layout. No form starts with a bracket."""
     return json.dumps(groups, separators=(",", ":")).encode() + b"\n" + form if groups else form

@@ -5,7 +5,7 @@ The larger output stays in its gathered section, and only a slice of it is a fra
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
 from datetime import date
 from functools import cached_property
@@ -18,8 +18,9 @@ import pandas as pd
 from slackwater.exchange import frames, sharing
 from slackwater.exchange.columns import is_inferred, same_dtype
 from slackwater.exchange.notes import is_spaced, unspaced
-from slackwater.exchange.pieces import Pieces, pieces_of
+from slackwater.exchange.pieces import Pieces, runs_of_pieces
 from slackwater.exchange.rows import Numbers
+from slackwater.exchange.stored import StoredSection
 
 LEFT, RIGHT = 0, 1
 _TIMES = pd.DatetimeIndex | pd.TimedeltaIndex
@@ -36,23 +37,36 @@ class Side:
     """An exchange's output that is not a frame yet. If it is stored, it becomes one."""
 
     def __init__(self, section: Any, by: str, meta: Any, index: int, output: int, survey: Any):
-        self._section, self._pieces = section, pieces_of(section)
-        self._arguments = by, meta, index, output
-        self._survey = survey
-        self._counts = self._pieces.rows()
-        if index == frames.KEPT and is_inferred(meta.index):  # each piece is one pickle
-            self._counts = np.array(list(map(self._rows_in, range(len(self._counts)))), np.int64)
+        self._section, self._arguments, self._survey = section, (by, meta, index, output), survey
         self._whole: Any = None
-        found = survey and survey.differences
-        # Sources' indexes may be evenly spaced, which matters only if the whole's is too.
-        is_alike = found and index == frames.KEPT and len(found.forms) == 1 and not found.samples
-        self.is_uniform = bool(is_alike or not found) and not self._pieces.are_mixed()
-        self.stored_size, self.rows = len(section), int(self._counts.sum())
-        self.frame_size = max(self.stored_size, 8 * self.rows * len(meta.columns))
+        self.keeps_index, self.size = index == frames.KEPT, len(section)
+        self.stored_size = 0 if type(section) is StoredSection else self.size  # in memory
 
-    def _rows_in(self, piece: int) -> int:
-        runs = Pieces(self._pieces.data, self._pieces.starts[piece : piece + 1]).runs()
-        return len(frames.join(runs, *self._arguments))
+    @cached_property
+    def _runs(self) -> list[tuple[Numbers, bool]]:
+        """For each run of pieces, how many rows each has, and whether they are mixed."""
+        return [(self._rows_of(each), each.are_mixed()) for each in runs_of_pieces(self._section)]
+
+    @cached_property
+    def rows(self) -> int:
+        return sum(int(counts.sum()) for counts, _ in self._runs)
+
+    @property
+    def frame_size(self) -> int:
+        return max(self.size, 8 * self.rows * len(self._arguments[1].columns))
+
+    @property
+    def is_uniform(self) -> bool:
+        found = self._survey and self._survey.differences
+        # Sources' indexes may be evenly spaced, which matters only if the whole's is too.
+        is_alike = found and self.keeps_index and len(found.forms) == 1 and not found.samples
+        return bool(is_alike or not found) and not any(is_mixed for _, is_mixed in self._runs)
+
+    def _rows_of(self, pieces: Pieces) -> Numbers:
+        if not (self.keeps_index and is_inferred(self._arguments[1].index)):
+            return pieces.rows()
+        pickles = (Pieces(pieces.data, each).runs() for each in pieces.starts[:, None])
+        return np.array([len(frames.join(each, *self._arguments)) for each in pickles], np.int64)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return frame_of, (self.whole(),)
@@ -66,26 +80,27 @@ class Side:
 
     def close(self) -> None:
         """Lets go of the section, although the task's callers still hold it and this."""
-        vars(self).pop("_pieces", None)
         if isinstance(self._section, memoryview):
             self._section.release()
 
     def slices(self, rows: int) -> Iterator[Any]:
         """Of about this many rows. A piece is never cut."""
-        data, starts = self._pieces.data, self._pieces.starts[self._counts > 0]
-        is_kept = self._arguments[2] == frames.KEPT
         dtypes, survey = None, self._survey and replace(self._survey, differences=None)
-        ends = runs_within(self._counts[self._counts > 0], rows)
-        batches = [Pieces(data, starts[start:stop]) for start, stop in ends]
+        are_several = sum(int(np.count_nonzero(counts)) for counts, _ in self._runs) > 1
+
+        def batches() -> Iterator[Pieces]:
+            for pieces, (counts, _) in zip(runs_of_pieces(self._section), self._runs, strict=True):
+                for start, stop in runs_within(counts[counts > 0], rows):
+                    yield Pieces(pieces.data, pieces.starts[counts > 0][start:stop])
 
         def sources() -> Numbers:
-            return np.concatenate([frames.sources_of(some.runs()) for some in batches])
+            return np.concatenate([frames.sources_of(some.runs()) for some in batches()])
 
-        in_rows = survey.in_rows(self._arguments[3], sources) if survey and batches else None
-        for some in batches:
-            frame = frames.join(some.runs(), *self._arguments, survey, len(starts) > 1, in_rows)
-            frame.index = unspaced(frame.index) if is_kept else frame.index
-            if frame.index.dtype == object and frame.index.nlevels == 1 < len(starts):
+        in_rows = survey.in_rows(self._arguments[3], sources) if survey and self.rows else None
+        for some in batches():
+            frame = frames.join(some.runs(), *self._arguments, survey, are_several, in_rows)
+            frame.index = unspaced(frame.index) if self.keeps_index else frame.index
+            if frame.index.dtype == object and frame.index.nlevels == 1 and are_several:
                 frame.index = frame.index.append(frame.index[:0])  # infers a type, as for the whole
             if not are_alike(frame, dtypes := frame.iloc[:1].copy() if dtypes is None else dtypes):
                 raise CannotSliceError
@@ -94,6 +109,21 @@ class Side:
 
 def frame_of(value: Any) -> Any:
     return value.whole() if type(value) is Side else value
+
+
+def are_even(indexes: Iterable[Any]) -> bool:
+    """Whether these, end to end, might make a range, or times with a `freq`."""
+    last, steps = None, set[int]()
+    for index in filter(len, indexes):
+        if not ((is_times := isinstance(index, _TIMES)) or index.dtype == np.int64):
+            return False
+        labels = index.asi8 if is_times else index.to_numpy()
+        found = np.diff(labels if last is None else np.append(last, labels))
+        steps.update(np.unique(np.sign(found) if is_times else found)[:2])  # months are uneven
+        if len(steps) > 1 or 0 in steps:
+            return False
+        last = labels[-1]
+    return True
 
 
 def are_alike(one: Any, other: Any) -> bool:
@@ -196,17 +226,7 @@ class Slicing:
         """Whether the merged rows' labels might make a range, or times with a `freq`."""
         if self.on[self.large] == [INDEX]:
             return is_spaced(self.other.index)
-        last, steps = None, set[int]()
-        for index in (each.index for each in self.slices() if len(each)):
-            if not ((is_times := isinstance(index, _TIMES)) or index.dtype == np.int64):
-                return False
-            labels = index.asi8 if is_times else index.to_numpy()
-            found = np.diff(labels if last is None else np.append(last, labels))
-            steps.update(np.unique(np.sign(found) if is_times else found)[:2])  # months are uneven
-            if len(steps) > 1 or 0 in steps:
-                return False
-            last = labels[-1]
-        return True
+        return are_even(each.index for each in self.slices())
 
     def doubled(self, pair: Pair) -> Pair:
         """A pair that gives its merged rows twice or more, with floats that lie as the whole's do.

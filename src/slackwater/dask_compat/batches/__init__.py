@@ -5,5 +5,7 @@ and a sink. That task's function is a `pipeline`, which runs Dask's own tasks as
 source finds its rows too large (`sizes`). The steps then run on each batch, and what they give
 waits in a `spool`, as one of the `partitions` that sinks can take a batch at a time.
 
-Stored tasks name all of these modules but `planning` and `steps`. See journal/batches.md.
+Sorts and group-bys deal those into `buckets`. Large chunks of `arrays` are cut by the client.
+
+Stored tasks name these modules, but for the client's. See journal/batches.md.
 """

@@ -160,6 +160,8 @@ class _Merged(Source):
             if len(merged) and self._widest is None:
                 self._widest = first_row(merged)
             elif self._widest is not None and not are_alike(merged, self._widest):
+                if len(merged) and _have_other_categories(merged, self._widest):
+                    raise CannotSliceError
                 if len(merged) and not self._is_known:
                     widest = pd.concat([self._widest, merged.iloc[:1]])
                     if self._widest.index.names != merged.index.names:
@@ -172,6 +174,12 @@ class _Merged(Source):
 
     def _merge_of(self, pair: Pair) -> Any:
         return self._slicing.relabelled(pair, self._merge(pair))
+
+
+def _have_other_categories(one: Any, other: Any) -> bool:
+    """Dask makes a column categorical if its `meta` says so, from the values that it is given."""
+    pairs = zip(one.dtypes, other.dtypes, strict=False)
+    return any(a.name == b.name == "category" and not same_dtype(a, b) for a, b in pairs)
 
 
 def _with_types_of(sample: Any, frame: Any) -> Any:

@@ -110,7 +110,7 @@ class _Parquet(File):
     def _converted(self, part: Any, read_table: Any) -> Any:
         """Dask's own function does the rest, with the table that this gives."""
         reader = copy.copy(self.reader)
-        reader.engine = type("Engine", (reader.engine,), {"_read_table": staticmethod(read_table)})
+        reader.engine, reader.common_kwargs = _Given, reader.common_kwargs | {"given": read_table}
         return reader(part)
 
     def _frames(self, part: Any) -> Iterator[Any]:
@@ -233,6 +233,12 @@ class _Parquet(File):
         columns = () if self.witnesses is None else self.witnesses.columns
         coded = (each.chunk(0) for each in columns if pa.types.is_dictionary(each.type))
         return [len(self.with_nulls), *(len(each.dictionary) for each in coded)]
+
+
+class _Given(arrow.ArrowDatasetEngine):
+    @classmethod
+    def _read_table(cls, *args: Any, **options: Any) -> Any:
+        return options.pop("given")(*args, **options)
 
 
 def _check(schema: Any, options: dict[str, Any]) -> None:

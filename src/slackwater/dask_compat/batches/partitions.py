@@ -18,8 +18,9 @@ import pandas as pd
 from slackwater.dask_compat.batches import sizes
 from slackwater.dask_compat.batches.spool import Spool
 from slackwater.exchange import sharing
+from slackwater.exchange.columns import same_dtype
 from slackwater.exchange.notes import is_spaced, unspaced
-from slackwater.exchange.slices import CannotSliceError, are_alike
+from slackwater.exchange.slices import are_alike
 from slackwater.system.linux import trim_heap
 from slackwater.task import scratch, worker
 
@@ -30,6 +31,10 @@ class AgainError(Exception):
 
 class Source(ABC):
     """Batches which, end to end, are a partition. There is at least one, if only with no rows."""
+
+    # If its batches' MultiIndexes differ in their levels, the whole's are sorted, or else these are
+    # in the order of its rows.
+    has_levels_in_order = False
 
     @abstractmethod
     def batches(self) -> Iterator[Any]:
@@ -154,6 +159,10 @@ class Spacing:
         self._labels = range(labels[0], more[-1] + step, step or 1)
 
     @property
+    def has_freq(self) -> bool:
+        return self.is_even and self._times is not None
+
+    @property
     def is_range(self) -> bool:
         return self.is_even and self._times is None
 
@@ -184,7 +193,7 @@ class Spooled(Partition):
             self.counts.append(len(batch))
         if batch.ndim == 2 and shows_layout:
             groups = sharing.groups_of(batch)
-            if not any(own == groups and are_alike(row, batch) for row, own in self._layouts):
+            if not any(own == groups and have_same_types(row, batch) for row, own in self._layouts):
                 self._layouts.append((first_row(batch), groups))
 
     def __len__(self) -> int:
@@ -203,7 +212,9 @@ class Spooled(Partition):
 
     @property
     def groups(self) -> sharing.Groups:
-        first, *others = [e for row, e in self._layouts if are_alike(row, self.sample)] or [[]]
+        first, *others = [e for row, e in self._layouts if have_same_types(row, self.sample)] or [
+            []
+        ]
         for each in others:
             first = sharing.common(first, each)
         return first
@@ -213,9 +224,7 @@ class Spooled(Partition):
             yield self._labelled(self.sample.copy())
         groups = self.groups
         for batch in self._spool.read(range(len(self.counts))):
-            if batch.ndim == 2 and sharing.groups_of(batch) != groups:
-                batch = sharing.regrouped(batch, groups, self.in_rows)
-            yield self._labelled(sharing.laid(batch, self.in_rows) if batch.ndim == 2 else batch)
+            yield self._labelled(sharing.arranged(batch, groups, self.in_rows))
 
     def doubled(self, batch: Any) -> Any:
         return twice(batch, self.in_rows)
@@ -258,7 +267,7 @@ class Spooled(Partition):
         with ExitStack() as stack:
             shelf = stack.enter_context(closing(scratch.Shelf())) if is_large else None
             table = _Table(_as_frame(sample), self.groups, self.in_rows, rows, shelf)
-            labels = None if spacing.is_range else _Labels(like, rows, shelf)
+            labels = None if spacing.is_range else _Labels(self, rows, shelf)
             for batch in batches:
                 table.add(_as_frame(batch))
                 if labels:
@@ -323,22 +332,54 @@ class _Table:
 class _Labels:
     """Joined as columns, since `append` would look through objects for another type."""
 
-    def __init__(self, like: Any, rows: int, shelf: scratch.Shelf | None) -> None:
-        self._like = like
-        self._table = _Table(self._columns(like), [], set(), rows, shelf)
-
-    def _columns(self, index: Any) -> Any:
-        if not isinstance(index, pd.MultiIndex):
-            return pd.Series(index.array, dtype=index.dtype, copy=False).to_frame()
-        if not all(map(pd.Index.equals, index.levels, self._like.levels)):
-            raise CannotSliceError
-        return pd.DataFrame(dict(enumerate(index.codes)))
+    def __init__(self, spooled: Spooled, rows: int, shelf: scratch.Shelf | None) -> None:
+        self._like, self._is_in_order = index_of(spooled.sample), spooled.has_levels_in_order
+        self._several: list[Any] = []  # MultiIndexes
+        is_flat = not isinstance(self._like, pd.MultiIndex)
+        self._table = _Table(labels_in(self._like), [], set(), rows, shelf) if is_flat else None
 
     def add(self, index: Any) -> None:
-        self._table.add(self._columns(index))
+        if self._table:
+            self._table.add(labels_in(index))
+        else:
+            self._several.append(index.copy(deep=True))
 
     def index(self) -> Any:
-        like, columns = self._like, [each for _, each in self._table.frame().items()]
-        if isinstance(like, pd.MultiIndex):
-            return pd.MultiIndex(like.levels, columns, names=like.names, verify_integrity=False)
-        return pd.Index(columns[0].array, like.dtype, False, like.name, tupleize_cols=False)
+        if self._table:
+            labels = self._table.frame()[0].array
+            return pd.Index(labels, self._like.dtype, False, self._like.name, tupleize_cols=False)
+        first, *others = several = self._several
+        codes: Any
+        if all(have_same_levels(first, each) for each in others):
+            levels, codes = first.levels, list(np.hstack([each.codes for each in several]))
+        elif self._is_in_order:
+            labels = pd.concat(map(labels_in, several))
+            codes, levels = zip(*(each.factorize() for _, each in labels.items()), strict=True)
+        else:
+            return first.append(others)
+        return pd.MultiIndex(levels, codes, names=first.names, verify_integrity=False)
+
+
+def labels_in(index: Any) -> Any:
+    """A frame with a column for each level. Its own labels are all numbers."""
+    levels = map(index.get_level_values, range(index.nlevels))
+    columns = (pd.Series(each.array, dtype=each.dtype, copy=False) for each in levels)
+    return pd.DataFrame(dict(enumerate(columns)), copy=False)
+
+
+def have_same_types(one: Any, other: Any) -> bool:
+    """A MultiIndex's are those of its levels, whichever labels are missing."""
+    if isinstance(one, pd.Index):
+        one, other = (pd.DataFrame(index=each) for each in (one, other))
+    if type(one.index) is type(other.index) is pd.MultiIndex:
+        pairs = zip(one.index.levels, other.index.levels, strict=False)
+        if one.index.names != other.index.names or not all(
+            same_dtype(a.dtype, b.dtype) for a, b in pairs
+        ):
+            return False
+        one, other = (each.reset_index(drop=True) for each in (one, other))
+    return are_alike(one, other)
+
+
+def have_same_levels(one: Any, other: Any) -> bool:
+    return all(map(pd.Index.identical, one.levels, other.levels))

@@ -19,12 +19,14 @@ from slackwater.dask_compat.batches.partitions import (
     Spacing,
     Spooled,
     first_row,
+    have_same_levels,
+    have_same_types,
     index_of,
     whole_of,
 )
 from slackwater.exchange import sharing
 from slackwater.exchange.notes import is_spaced
-from slackwater.exchange.slices import CannotSliceError, Side, are_alike
+from slackwater.exchange.slices import CannotSliceError, Side
 from slackwater.task.data.outputs import NoRoomError
 from slackwater.task.worker import let_go_of_inputs
 
@@ -161,11 +163,17 @@ class _Pass:
         self._given = {e: given.get(e) for task in steps.values() for e in task.dependencies}
         self._spacings = {each: Spacing() for each in (key, *steps)}
         self._samples: Values = {}
+        # The whole keeps the levels of rows that are dropped, but a spool has no empty batches.
+        self._thinned: set[Any] = set()
+        self._with_other_levels: set[Any] = set()
+        self._levels: Values = {}
         self._counts = dict.fromkeys(steps, 0)
         self._may_be_ranges = {each for each in steps if labels[each] is Labels.REPLACED}
 
     def spooled(self, wanted: Iterable[Any]) -> dict[Any, Spooled]:
         spooled = {key: Spooled(self._spacings[key]) for key in wanted}
+        for each in spooled.values():
+            each.has_levels_in_order = self._source.has_levels_in_order
         for batch in self._source.batches():
             values, doubled = self._values(batch), None
             for key, each in spooled.items():
@@ -176,7 +184,7 @@ class _Pass:
                 each.add(value, shows_layout=len(batch) > 0)
             del batch, values, doubled, value
         for key, task in self._steps.items():
-            if key in self._may_be_ranges:
+            if key in self._may_be_ranges or {key} <= self._thinned & self._with_other_levels:
                 raise _UnlikeError(key)
             inputs = (self._spacings[each] for each in task.dependencies if each in self._spacings)
             if self._labels[key] is not Labels.NUMBERED:
@@ -210,21 +218,21 @@ class _Pass:
             self._may_be_ranges.discard(key)
         self._spacings[key].add(index)
         # Which `freq` a filter leaves depends on all of its rows.
-        is_thinned = len(value) < len(batch) and getattr(index_of(batch), "freq", None) is not None
-        if is_thinned or (len(value) and not self._is_as_before(key, value)):
+        if len(value) < len(batch):
+            self._thinned.add(key)
+            if getattr(index_of(batch), "freq", None) is not None:
+                raise _UnlikeError(key)
+        if isinstance(index, pd.MultiIndex):
+            first = self._levels.setdefault(key, index[:0].copy(deep=True))
+            if not have_same_levels(index, first):
+                self._with_other_levels.add(key)
+        if len(value) and not self._is_as_before(key, value):
             raise _UnlikeError(key)
 
     def _is_as_before(self, key: Any, value: Any) -> bool:
         if key not in self._samples:
             self._samples[key] = first_row(value)
-        sample = self._samples[key]
-        if isinstance(value, pd.Index):
-            value, sample = (pd.DataFrame(index=each) for each in (value, sample))
-        if type(value.index) is type(sample.index) is pd.MultiIndex:
-            if not all(map(pd.Index.identical, value.index.levels, sample.index.levels)):
-                return False
-            value, sample = (each.reset_index(drop=True) for each in (value, sample))
-        return are_alike(value, sample)
+        return have_same_types(value, self._samples[key])
 
 
 def _has_floats_together(value: Any) -> bool:

@@ -10,26 +10,39 @@ from operator import getitem
 from typing import Any
 
 import pandas as pd
+from dask.dataframe.core import _concat
 from dask.dataframe.dask_expr import _expr
 from dask.dataframe.dask_expr._merge import BlockwiseMerge
+from dask.dataframe.dask_expr._reductions import TreeReduce
+from dask.dataframe.dask_expr._repartition import RepartitionToFewer
 from dask.dataframe.dask_expr.io.parquet import ToParquetData
 from dask.dataframe.io.parquet.arrow import ArrowDatasetEngine
 from dask.task_spec import List, Task, TaskRef
 from dask.tokenize import tokenize
+from dask.utils import apply
 
 from slackwater.dask_compat.batches import steps
-from slackwater.dask_compat.batches.explosions import Explosion
-from slackwater.dask_compat.batches.joins import Join
+from slackwater.dask_compat.batches.cutters import cutter_of, is_total, join_of, of_reduction
+from slackwater.dask_compat.batches.grouping import Groups
 from slackwater.dask_compat.batches.parquet import Engine
+from slackwater.dask_compat.batches.parts import PARTS, cut_output, cut_parts, in_turn, of_parts
 from slackwater.dask_compat.batches.pipeline import Cutter, Labels, Pipeline
 from slackwater.dask_compat.batches.reading import Reading, reading_of
 from slackwater.dask_compat.exchanges.indexes import users_of
-from slackwater.dask_compat.exchanges.merges import is_constant, keys_of
-from slackwater.dask_compat.expansion.frames import by_partition, fused, layer_of, task_of
+from slackwater.dask_compat.exchanges.merges import is_constant
+from slackwater.dask_compat.expansion.folded import Each
+from slackwater.dask_compat.expansion.frames import (
+    Irregular,
+    by_partition,
+    fused,
+    layer_of,
+    task_of,
+)
 from slackwater.dask_compat.marks import Marked
+from slackwater.exchange.slices import frame_of
 
 Layer = dict[Hashable, Any]
-_EXPLOSIONS = {_expr.ExplodeFrame: pd.DataFrame, _expr.ExplodeSeries: pd.Series}
+_OF_PARTS = RepartitionToFewer, TreeReduce
 
 
 @dataclass(slots=True)
@@ -58,6 +71,9 @@ class Pipelines:
         self._pipelines: dict[str, tuple[Pipeline, list[Any]]] = {}  # see `_pipeline`
         self._inside: set[str] = set()  # the names of the expressions that have no tasks
         by_name = {each._name: each for each in exprs}
+        by_name |= {
+            e._name: e for each in exprs for e in each.dependencies() if e._name in shuffles
+        }
         inputs = {name: [e._name for e in each.dependencies()] for name, each in by_name.items()}
         for name in TopologicalSorter(inputs).static_order():
             if name in by_name and name not in self._plans and name not in taken:
@@ -96,7 +112,8 @@ class Pipelines:
             yield task_of(expr, at)
 
     def _planned(self, plan: _Plan, expr: Any, at: Any) -> Iterator[Any]:
-        name, first = self._renamed.get(expr._name, expr._name), plan.results[0]._name
+        source, first = plan.members[0], plan.results[0]._name
+        name = self._renamed.get(expr._name, expr._name)
         if len(plan.results) > 1:
             name = _other_name(first, *(each._name for each in plan.results))
             place = [each._name for each in plan.results].index(expr._name)
@@ -104,43 +121,79 @@ class Pipelines:
             if place:
                 return
         if plan.reading:
-            source = plan.members[0]._name
-            yield plan.reading((name if source == first else _other_name(source), at), at)
-            if source == first:
+            is_alone = source._name == first
+            yield plan.reading((name if is_alone else _other_name(source._name), at), at)
+            if is_alone:
                 return
         if first not in self._pipelines:
             self._pipelines[first] = self._pipeline(plan)
         pipeline, inputs = self._pipelines[first]
-        keys = (TaskRef((each, at) if type(each) is str else each[0]) for each in inputs)
-        yield Task((name, at), pipeline, *keys)
+        keys = [TaskRef((each, at) if type(each) is str else each[0]) for each in inputs]
+        if type(source) not in _OF_PARTS:
+            yield Task((name, at), pipeline, *keys)
+        elif type(source) is TreeReduce:
+            *branches, (_, parts) = _tree(source)
+            yield from _branches(source, branches)
+            yield Task((name, at), in_turn, pipeline, _copies(source), *keys, *map(TaskRef, parts))
+        elif type(at) is Each:
+            raise Irregular
+        else:
+            parts = _parts(source, at)
+            yield Task((name, at), in_turn, pipeline, _copies(source), *keys, *map(TaskRef, parts))
 
     def _pipeline(self, plan: _Plan) -> tuple[Pipeline, list[Any]]:
         """With its inputs: a name for each one's own partition, or a list of one key for all."""
-        source, members = plan.members[0], plan.members[bool(plan.reading) :]
-        tasks: dict[Any, Any] = {(e._name, 0): e._task((e._name, 0), 0) for e in members}
-        cutters = {(e._name, 0): cutter for e in members if (cutter := _cutter(e, plan.sides))}
-        aligned = {each._name: each.npartitions > 1 for each in source.dependencies()}
-        names = {name: self._renamed.get(name, name) for name in aligned}
+        source, *members = plan.members
+        tasks: dict[Any, Any] = {}
+        cutters: dict[Any, Cutter | None] = {}
+        names = {e._name: self._renamed.get(e._name, e._name) for e in source.dependencies()}
+        shared = {each._name for each in source.dependencies() if each.npartitions == 1}
         if plan.reading:
             names[source._name] = _other_name(source._name)
-        for side in plan.sides:
-            key, merge = (side._name, 0), (source._name, 0)
-            tasks[merge] = tasks[merge].substitute({key: side._task(key, 0)})
-            names[side.frame._name] = self._shuffles[side.frame._name]
+        else:
+            key = source._name, 0
+            tasks[key], cutters[key] = self._head(source, plan.sides)
+        for name in (source._name, *(each.frame._name for each in plan.sides)):
+            if name in self._shuffles:
+                names[self._shuffles[name] if name == source._name else name] = self._shuffles[name]
+        for each in members:
+            key = each._name, 0
+            tasks[key], cutters[key] = each._task(key, 0), cutter_of(each)
         if len(plan.results) > 1:
             tasks["results"] = List(*(TaskRef((each._name, 0)) for each in plan.results))
         taken = {key for task in tasks.values() for key in task.dependencies} - tasks.keys()
-        keys = sorted(taken, key=str)
-        labels = (((each._name, 0), steps.labels_of(each)) for each in members)
-        by_row = {key: each for key, each in labels if each is not None}
-        may_spool = plan.results[0]._name in self._renamed
+        keys = sorted(taken - {PARTS}, key=str)
+        labels = {(each._name, 0): steps.labels_of(each) for each in members}
 
         def taken_as(key: Any) -> Any:
             if type(key) is not tuple or key[0] not in names:
                 return [key]
-            return names[key[0]] if aligned.get(key[0], True) else [(names[key[0]], 0)]
+            return [(names[key[0]], 0)] if key[0] in shared else names[key[0]]
 
-        return Pipeline(keys, tasks, by_row, cutters, may_spool), list(map(taken_as, keys))
+        pipeline = Pipeline(
+            [*keys, *taken & {PARTS}],
+            tasks,
+            {key: each for key, each in labels.items() if each is not None},
+            {key: each for key, each in cutters.items() if each is not None},
+            may_spool=plan.results[0]._name in self._renamed,
+        )
+        return pipeline, list(map(taken_as, keys))
+
+    def _head(self, source: Any, sides: list[Any]) -> tuple[Any, Cutter | None]:
+        """The first task of a pipeline, and its cutter."""
+        key = source._name, 0
+        if source._name in self._shuffles:
+            return Task(key, frame_of, TaskRef((self._shuffles[source._name], 0))), cut_output
+        if type(source) is RepartitionToFewer:
+            return Task(key, of_parts, _concat, TaskRef(PARTS)), cut_parts
+        if type(source) is TreeReduce:
+            function = partial(source.aggregate, **source.aggregate_kwargs or {})
+            return Task(key, of_parts, function, TaskRef(PARTS)), cutter_of(source)
+        task = source._task(key, 0)
+        if type(source) is not BlockwiseMerge:
+            return task, cutter_of(source)
+        task = task.substitute({(each._name, 0): each._task((each._name, 0), 0) for each in sides})
+        return task, join_of(source, *[each.frame for each in sides] or (source.left, source.right))
 
     def _add(self, expr: Any) -> None:
         if type(expr) is _expr.Fused:
@@ -150,21 +203,30 @@ class Pipelines:
                 self._fused[expr._name] = inner
                 self.sides |= inner.sides
             return
-        if not (reading := reading_of(expr)) and not _is_source(expr):
+        reading, is_shuffle = reading_of(expr), expr._name in self._shuffles
+        is_joined = type(expr) is RepartitionToFewer
+        if is_joined and type(expr._meta) not in (pd.DataFrame, pd.Series):
+            return
+        if not (reading or is_shuffle or is_joined or _has_cutter(expr)):
             return
         members, results = self._with_results({e._name: e for e in self._followers(expr)})
         last = results[0]
         users = self._users[last._name]
         may_spool = len(results) == len(users) == 1 and self._takes_spooled(users[0], last)
-        if reading and len(members) == 1 and not (may_spool and type(users[0]) is BlockwiseMerge):
+        is_written = may_spool and type(users[0]) is ToParquetData
+        # A shuffle is always followed by a projection, which drops the outputs' numbers.
+        is_alone = len(members) <= is_shuffle + (is_shuffle or is_joined or bool(reading))
+        if is_alone and not (may_spool and reading and not is_written):
+            return
+        if is_joined and not is_written and _has_arrows_floats(expr._meta):
             return
         plan = _Plan(members, results, reading, self._sides_of(expr))
         self._plans |= dict.fromkeys((each._name for each in members), plan)
         self._inside |= {each._name for each in (*members, *plan.sides)}
         self._inside -= {each._name for each in results}
-        self.sides.update(each.frame._name for each in plan.sides)
+        self.sides.update([each.frame._name for each in plan.sides], [expr._name] * is_shuffle)
         if may_spool:
-            self._renamed[last._name] = _other_name(last._name)
+            self._renamed[last._name] = _other_name(last._name, self._shuffles.get(expr._name, ""))
 
     def _is_only_for(self, expr: Any, user: Any) -> bool:
         return all(each._name == user._name for each in self._users[expr._name])
@@ -172,11 +234,8 @@ class Pipelines:
     def _takes_spooled(self, user: Any, expr: Any) -> bool:
         if type(user) is ToParquetData:
             return user.engine is ArrowDatasetEngine and not user.partition_on
-        return (
-            type(user) is BlockwiseMerge
-            and _is_source(user)
-            and user.npartitions == expr.npartitions
-        )
+        is_merged = type(user) is BlockwiseMerge and _has_cutter(user)
+        return is_merged and user.npartitions == expr.npartitions
 
     def _sides_of(self, merge: Any) -> list[Any]:
         def is_side(side: Any) -> bool:
@@ -207,14 +266,15 @@ class Pipelines:
                 continue
             if (latest := taken.pop()) is None:
                 continue
-            if (labels := steps.labels_of(expr)) is not None or _is_explosion(expr):
+            labels = steps.labels_of(expr)
+            if labels is not None or (not is_total(expr) and cutter_of(expr)):
                 if isinstance(expr, _expr.Filter):
                     latest = f"where {getattr(expr.predicate, '_name', expr._name)}"
                 elif labels is not Labels.KEPT or isinstance(expr, steps.FILTERS):
                     latest = expr._name
                 rows[expr._name] = latest
                 waiting += self._users[expr._name]
-            elif not steps.is_total(expr):
+            elif not is_total(expr):
                 continue
             found.add(expr._name)
             yield expr
@@ -222,8 +282,8 @@ class Pipelines:
     def _with_results(self, found: dict[str, Any]) -> tuple[list[Any], list[Any]]:
         """The most steps of which only the last, or only totals, are used elsewhere."""
         members = list(found.values())
-        totals = [each for each in members if steps.is_total(each)]
-        others = (self._users[e._name] for e in members if not steps.is_total(e))
+        totals = [each for each in members if is_total(each)]
+        others = (self._users[e._name] for e in members if not is_total(e))
         if len(totals) > 1 and all(e and all(u._name in found for u in e) for e in others):
             taken = (e for each in members[1:] for e in each.dependencies() if e._name not in found)
             if not any(each._name in found for constant in taken for each in constant.walk()):
@@ -246,25 +306,42 @@ def _is_marked(expr: Any) -> bool:
     return Marked in map(type, expr.operands)
 
 
-def _is_source(expr: Any) -> bool:
+def _has_cutter(expr: Any) -> bool:
+    """And can be the first of a pipeline. The first step of a reduction makes too few rows."""
     if type(expr) is BlockwiseMerge:
-        are_frames = all(type(each._meta) is pd.DataFrame for each in (expr.left, expr.right))
-        return are_frames and expr.left._name != expr.right._name and keys_of(expr) is not None
-    return _is_explosion(expr)
+        return join_of(expr, expr.left, expr.right) is not None
+    return not (is_total(expr) or _is_marked(expr)) and cutter_of(expr) is not None
 
 
-def _is_explosion(expr: Any) -> bool:
-    """Dask may give a frame's to a series, which takes the column for `ignore_index`."""
-    return type(expr) in _EXPLOSIONS and type(expr.frame._meta) is _EXPLOSIONS[type(expr)]
+def _tree(tree: Any) -> list[tuple[Any, list[Any]]]:
+    """Each task's key and parts. The last is the root."""
+    calls = tree._layer().items()
+    return [(key, call[2][0] if call[0] is apply else call[1]) for key, call in calls]
 
 
-def _cutter(expr: Any, sides: list[Any]) -> Cutter | None:
-    if type(expr) is BlockwiseMerge and (on := keys_of(expr)):
-        left, right = (each.frame for each in sides) if sides else (expr.left, expr.right)
-        index = (each.key for each in expr._task("", 0).args[2:])
-        return Join(expr.how, on, ((left._name, 0), (right._name, 0)), next(index, None))
-    if type(expr) is _expr.ExplodeFrame:
-        return Explosion(expr.column if type(expr.column) is list else [expr.column])
-    if type(expr) is _expr.ExplodeSeries:
-        return Explosion(None)
-    return steps.by_columns(expr) if steps.is_total(expr) else None
+def _branches(tree: Any, branches: list[tuple[Any, list[Any]]]) -> Iterator[Any]:
+    options = tree.combine_kwargs or {}
+    task = Task("branch", of_parts, partial(tree.combine, **options), TaskRef(PARTS))
+    cutter = of_reduction(tree, options)
+    is_grouped = type(cutter) is Groups and not cutter.counts_distinct
+    cutters: dict[Any, Any] = {task.key: cutter} if is_grouped else {}
+    pipeline = Pipeline([PARTS], {task.key: task}, {}, cutters)
+    for key, parts in branches:
+        copies = _copies(tree) if is_grouped else 0
+        yield Task(key, in_turn, pipeline, copies, *map(TaskRef, parts))
+
+
+def _copies(expr: Any) -> int:
+    """About how many of its parts' it takes. pandas unites levels of text as Python's objects."""
+    return 10 if expr.frame._meta.index.nlevels > 1 else 6 if type(expr) is TreeReduce else 2
+
+
+def _parts(concatenation: Any, at: int) -> list[Any]:
+    start, stop = concatenation._partitions_boundaries[at : at + 2]
+    return [(concatenation.frame._name, each) for each in range(start, stop)]
+
+
+def _has_arrows_floats(meta: Any) -> bool:
+    """Those are added chunk by chunk, and a concatenation's chunks are its parts."""
+    dtypes = meta.dtypes if meta.ndim == 2 else [meta.dtype]
+    return any(isinstance(each, pd.ArrowDtype) and each.kind == "f" for each in dtypes)

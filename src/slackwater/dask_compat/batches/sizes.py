@@ -10,6 +10,7 @@ from slackwater.task.worker import memory_limit
 MOST_WHOLE = 0.6  # for work that is not cut, at its peak
 BATCH = 1 / 24
 MOST_BATCH = 32 * MIB  # larger ones are no faster
+BUCKET, MOST_BUCKET = 1 / 10, 256 * MIB  # with what it takes to sort or group it
 MOST_HELD = 1 / 12  # for what is put together, or waits, in memory and not in files
 
 
@@ -19,6 +20,10 @@ def room() -> float:
 
 def batch_bytes() -> int:
     return int(min(BATCH * memory_limit(), MOST_BATCH))
+
+
+def bucket_bytes() -> float:
+    return min(BUCKET * memory_limit(), MOST_BUCKET)
 
 
 def held_bytes() -> float:

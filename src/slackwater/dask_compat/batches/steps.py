@@ -1,4 +1,4 @@
-"""Which of Dask's expressions can run on a batch of their input's rows, or of its columns."""
+"""Which of Dask's expressions can run on a batch of their input's rows."""
 
 from __future__ import annotations
 
@@ -6,14 +6,13 @@ from typing import Any
 
 import numpy as np
 import pandas as pd
-from dask.dataframe.dask_expr import _accessor, _expr, _groupby, _reductions, _shuffle
-from dask.utils import methodcaller
-from pandas.api.types import is_list_like, is_scalar
+from dask.dataframe.dask_expr import _accessor, _expr, _shuffle
+from pandas.api.types import is_scalar
 from pandas.core.computation import expressions
 
+from slackwater.dask_compat.batches.partitions import labels_in
 from slackwater.dask_compat.batches.pipeline import Labels
 from slackwater.dask_compat.exchanges.indexes import are_columns
-from slackwater.dask_compat.exchanges.totals import Total
 
 # Each row of their results depends on that row alone, provided that batches' types agree.
 _BY_ROW = (
@@ -29,16 +28,6 @@ FILTERS = _expr.Filter, _expr.DropnaFrame, _expr.DropnaSeries
 _ACROSS_ROWS = ("cat", "extractall", "get_dummies", "repeat", "tz_localize", "to_period")
 _INTO_COLUMNS = ("split", "rsplit", "partition", "rpartition")
 _WHOLE_OPERANDS = np.ndarray, pd.Series, pd.DataFrame, pd.Index  # matched with a partition's rows
-# Their first steps treat each column apart.
-_TOTALS = (
-    *(_reductions.Sum, _reductions.Prod, _reductions.Min, _reductions.Max, _reductions.Count),
-    *(_reductions.Any, _reductions.All),
-)
-_GROUP_TOTALS = (
-    *(_groupby.Sum, _groupby.Prod, _groupby.Min, _groupby.Max, _groupby.Count, _groupby.Size),
-    *(_groupby.First, _groupby.Last, _groupby.Mean, _groupby.Var, _groupby.Std),
-    _groupby.DecomposableGroupbyAggregation,
-)
 
 
 def labels_of(expr: Any) -> Labels | None:
@@ -49,6 +38,10 @@ def labels_of(expr: Any) -> Labels | None:
     if kind is _shuffle._SetIndexPost:
         is_one = is_scalar(expr.set_name) and are_columns(expr.set_name, expr.frame)
         return Labels.REPLACED if is_one and expr._meta.index.dtype != object else None
+    if kind is _shuffle.SetIndexBlockwise:
+        is_usual = are_columns(expr.other, expr.frame) and not expr.append
+        has_objects = object in list(labels_in(expr._meta.index).dtypes)
+        return Labels.REPLACED if is_usual and not has_objects else None
     return Labels.KEPT if _is_by_row(expr) else None
 
 
@@ -97,45 +90,3 @@ def _is_as_numexpr_does_it(expr: Any) -> bool:
     dtypes = (each for meta in metas for each in (meta.dtypes if meta.ndim == 2 else [meta.dtype]))
     has_short = any(each.kind in "iuf" and each.itemsize < 8 for each in dtypes)
     return "pow" not in expr._name and not has_short
-
-
-def is_total(expr: Any) -> bool:
-    """pandas leaves a column out if it is in the same memory as a series that is grouped by."""
-    if not isinstance(expr, _groupby.GroupByChunk):
-        return isinstance(expr, _reductions.Chunk)
-    series = (each._meta for each in expr.by if isinstance(each, _expr.Expr))
-    names = (getattr(each, "name", None) for each in series)
-    return expr.frame.ndim == 1 or set(expr.frame.columns).isdisjoint(names)
-
-
-def by_columns(expr: Any) -> Total | None:
-    """None if it must take its input whole."""
-    meta, options, key = expr.frame._meta, expr.chunk_kwargs or {}, (expr.frame._name, 0)
-    if not isinstance(meta, pd.DataFrame | pd.Series):
-        return None
-    labels = list(meta.columns) if meta.ndim == 2 else []
-    if len(set(labels)) < len(labels) or not all(map(is_scalar, labels)):
-        return None
-    if expr.kind in _TOTALS and options.get("axis", 0) == 0:
-        dtypes = meta.dtypes if meta.ndim == 2 else [meta.dtype]
-        are_numbers = all(isinstance(each, np.dtype) and each.kind in "iuf" for each in dtypes)
-        return Total(key, labels if meta.ndim == 2 else None) if are_numbers else None
-    if expr.kind not in _GROUP_TOTALS:
-        return None
-    by = [getattr(each, "_meta", each) for each in expr.by]
-    by = [each for each in by if not isinstance(each, pd.Series)]
-    steps = [own for _, _, own in options.get("funcs", ())]
-    if not all(is_scalar(each) and each in labels for each in by) or not all(
-        isinstance(each["func"], methodcaller) for each in steps if "func" in each
-    ):
-        return None  # a user's function could look at the keys
-    if meta.ndim == 1:
-        return Total(key, None)
-    if steps:
-        columns = list(dict.fromkeys(each["column"] for each in steps))
-    elif (chosen := options.get("columns")) is not None:
-        columns = list(chosen) if is_list_like(chosen) else [chosen]
-    else:
-        columns = [each for each in labels if each not in by]
-    fits_together = len(columns) < 2 or (expr.ndim == 2 and expr._meta.columns.is_unique)
-    return Total(key, columns) if fits_together and set(columns) <= set(labels) else None

@@ -8,6 +8,7 @@ from typing import Any
 
 from dask.dataframe.dask_expr._expr import Fused, Projection, RenameFrame, ResetIndex
 from dask.dataframe.dask_expr._merge import BlockwiseMerge
+from dask.dataframe.dask_expr._reductions import Aggregate, Unique
 from dask.dataframe.dask_expr._shuffle import SetIndexBlockwise, SortValuesBlockwise, _SetIndexPost
 from dask.utils import M
 
@@ -63,6 +64,8 @@ def _use(expr: Any, name: str) -> _Use:
         replaces = are_columns(expr.other, expr.frame) and not expr.append
     elif kind is _SetIndexPost:
         replaces = are_columns(expr.set_name, expr.frame)
+    elif kind is Aggregate:
+        replaces = expr.kind is Unique or bool((expr.aggregate_kwargs or {}).get("ignore_index"))
     elif kind is ResetIndex:
         replaces = expr.operand("drop") is True
     elif kind is SortValuesBlockwise and expr.sort_function is M.sort_values:

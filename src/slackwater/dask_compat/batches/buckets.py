@@ -1,0 +1,94 @@
+"""Deals rows into buckets that each fit in memory: how a partition is sorted or grouped on disk."""
+
+from __future__ import annotations
+
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import islice, pairwise
+from typing import Any
+
+import numpy as np
+import pandas as pd
+
+from slackwater.dask_compat.batches import sizes
+from slackwater.dask_compat.batches.partitions import Spacing, Spooled
+from slackwater.dask_compat.batches.spool import Spool
+from slackwater.exchange import sharing
+from slackwater.exchange.rows import Numbers, offsets_of
+from slackwater.exchange.slices import CannotSliceError
+
+WORKING_BYTES = 40  # that pandas takes for each row and key, to sort or to group
+
+
+def too_large(rows: Any, keys: int, copies: int) -> Spooled | None:
+    """These rows, if so many copies of them don't fit while they are sorted or grouped."""
+    size = rows.size if type(rows) is Spooled else sizes.bytes_of(rows)
+    if copies * size + len(rows) * keys * WORKING_BYTES < sizes.room():
+        return None
+    if type(rows) is Spooled:
+        return rows
+    spooled, step = Spooled(Spacing()), max(len(rows) * sizes.batch_bytes() // size, 1)
+    spooled.spacing.add(rows.index)
+    spooled.in_rows = sharing.by_rows(rows) if rows.ndim == 2 else set()
+    for start in range(0, len(rows), step):
+        spooled.add(rows.iloc[start : start + step])
+    return spooled
+
+
+def count_buckets(rows: Spooled, keys: int) -> int:
+    return int((rows.size + len(rows) * keys * WORKING_BYTES) / sizes.bucket_bytes()) + 1
+
+
+class Buckets:
+    """Each row has a number, which stays with it. A bucket's rows keep their order."""
+
+    def __init__(self) -> None:
+        self._spool = Spool()
+        self._pieces: dict[int, list[int]] = defaultdict(list)
+
+    def add(self, frame: Any, numbers: Numbers, buckets: Numbers) -> None:
+        """The frame's columns must have the same types each time."""
+        if (buckets[1:] < buckets[:-1]).any():
+            order = np.argsort(buckets.astype(np.min_scalar_type(buckets.max())), kind="stable")
+            frame, numbers = frame.take(order), numbers[order]
+        edges = offsets_of(np.bincount(buckets)).tolist()
+        for bucket, (start, stop) in enumerate(pairwise(edges)):
+            if start < stop:
+                piece = frame.iloc[start:stop], numbers[start:stop]
+                self._pieces[bucket].append(self._spool.add(piece))
+
+    def __iter__(self) -> Iterator[tuple[Any, Numbers]]:
+        """Those that have rows, in order."""
+        lists = [self._pieces[each] for each in sorted(self._pieces)]
+        pieces = self._spool.read(number for each in lists for number in each)
+        for each in lists:
+            yield _joined(*zip(*islice(pieces, len(each)), strict=True))
+
+
+def _joined(frames: Any, numbers: Any) -> tuple[Any, Numbers]:
+    return pd.concat(frames), np.concatenate(numbers)
+
+
+def dealt(keys: Iterator[tuple[Any, Any]], count: int) -> Buckets:
+    """Takes each batch's keys and the frame to deal. Rows are numbered, and equal keys meet."""
+    buckets, start = Buckets(), 0
+    for own, frame in keys:
+        hashes = np.zeros(len(own), np.uint64)
+        for _, column in own.items():
+            hashes = hashes * np.uint64(1_000_003) + _hashes(column)
+        numbers = np.arange(start, start := start + len(own))
+        buckets.add(frame, numbers, (hashes % np.uint64(count)).astype(np.intp))
+    return buckets
+
+
+def _hashes(column: Any) -> Any:
+    """Unlike a shuffle's, for which all of these rows may be alike."""
+    if column.dtype == object:  # 1, 1.0 and True are equal
+        raise CannotSliceError
+    if column.dtype.kind in "fc":  # so are the two zeros, and all NaNs
+        column = pd.Series(column.to_numpy(complex, na_value=np.nan).real + 0.0).fillna(0.5)
+    hashes = pd.util.hash_pandas_object(column, False, hash_key=_HASH_KEY, categorize=False)
+    return pd.util.hash_array(hashes.to_numpy())
+
+
+_HASH_KEY = "slackwater-batch"

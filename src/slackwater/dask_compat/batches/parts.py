@@ -1,0 +1,148 @@
+"""Partitions that are made of parts: a shuffle's output, or a concatenation."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import pandas as pd
+from dask.dataframe.core import _concat
+
+from slackwater.dask_compat.batches import sizes
+from slackwater.dask_compat.batches.partitions import (
+    AgainError,
+    Handed,
+    Source,
+    Spacing,
+    Spooled,
+    first_row,
+    have_same_types,
+    numbered,
+)
+from slackwater.dask_compat.batches.pipeline import Pipeline
+from slackwater.exchange import sharing
+from slackwater.exchange.slices import CannotSliceError, Side, are_even
+from slackwater.task.data.unloaded import Unloaded, loaded, takes_unloaded
+from slackwater.task.worker import let_go_of_inputs
+
+PARTS = "parts"  # the key of a pipeline's input that is several partitions
+MOST_WITNESSES = 256
+MOST_WIDENED = 8  # times its bytes in a section, that a frame can take
+
+
+def cut_output(task: Any, values: dict[Any, Any]) -> Any:
+    """The cutter of the task that opens a shuffle's output."""
+    (side,) = (values[each] for each in task.dependencies)
+    if type(side) is not Side or (1 + 2 * MOST_WIDENED) * side.size < sizes.room():
+        return NotImplemented
+    if side.stored_size + 2 * side.frame_size < sizes.room() or not (side.is_uniform and side.rows):
+        return NotImplemented
+    return _Output(side)
+
+
+class _Output(Source):
+    def __init__(self, side: Side) -> None:
+        self._side = side
+        if side.keeps_index and are_even(each.index for each in self._slices()):
+            raise CannotSliceError
+
+    def batches(self) -> Iterator[Any]:
+        return self._slices() if self._side.keeps_index else numbered(self._slices())
+
+    def _slices(self) -> Iterator[Any]:
+        side = self._side
+        return side.slices(max(side.rows * sizes.batch_bytes() // side.frame_size, 1))
+
+    def doubled(self, batch: Any) -> Any:
+        if len(batch) < 2:
+            raise CannotSliceError
+        return super().doubled(batch)
+
+    def close(self) -> None:
+        self._side.close()
+        let_go_of_inputs()
+
+
+@takes_unloaded
+def in_turn(pipeline: Pipeline, copies: int, *inputs: Any) -> Any:
+    """Runs it on a list of parts, or on their concatenation if so many copies would not fit.
+
+    The parts follow its other inputs.
+    """
+    others, parts = inputs[: len(pipeline.inputs) - 1], inputs[len(pipeline.inputs) - 1 :]
+    arguments = *map(loaded, others), Handed(_joined(parts, copies))
+    let_go_of_inputs()
+    return pipeline.run(arguments)
+
+
+def of_parts(function: Callable[[list[Any]], Any], parts: Any) -> Any:
+    return function(parts if type(parts) is list else [parts])
+
+
+def cut_parts(task: Any, values: dict[Any, Any]) -> Any:
+    """The cutter of a task that only concatenates."""
+    return values[PARTS] if type(values[PARTS]) is Spooled else NotImplemented
+
+
+def _joined(parts: tuple[Any, ...], copies: int) -> Any:
+    size = sum(each.size for each in parts if type(each) is Unloaded)
+    witnesses: list[Any] = []
+    while copies * size > sizes.room():
+        try:
+            return _spooled(parts, witnesses)
+        except AgainError:
+            continue
+        except CannotSliceError:
+            break
+    return list(map(loaded, parts))
+
+
+def _spooled(parts: tuple[Any, ...], witnesses: list[Any]) -> Spooled:
+    """Each part is joined to the *witnesses*: a row of each form that parts have."""
+    spooled, in_rows, is_spoilt = Spooled(Spacing()), None, False
+    joined = 0
+    for part in filter(len, map(loaded, parts)):
+        joined += 1
+        if type(part) not in (pd.DataFrame, pd.Series):
+            raise CannotSliceError
+        row = first_row(part)
+        if not any(_have_one_form(row, each) for each in witnesses):
+            if len(witnesses) == MOST_WITNESSES:
+                raise CannotSliceError
+            witnesses.append(row)
+            is_spoilt = bool(len(spooled))
+        if is_spoilt:
+            continue
+        step = max(len(part) * sizes.batch_bytes() // sizes.bytes_of(part), 2)
+        step = max([step, *map(len, getattr(part.index, "levels", ()))])  # which each batch has
+        for start in range(0, len(part), step):
+            batch = _after(witnesses, part.iloc[start : start + step])
+            if len(spooled) and not have_same_types(batch, spooled.sample):
+                raise CannotSliceError
+            if batch.ndim == 2 and len(batch) > 1:
+                own = sharing.by_rows(batch)
+                in_rows = own if in_rows is None else in_rows & own
+            spooled.spacing.add(batch.index)
+            spooled.add(batch)
+        del part
+    if is_spoilt:
+        raise AgainError
+    if joined < 2:
+        raise CannotSliceError
+    spooled.in_rows = in_rows or set()
+    return spooled
+
+
+def _after(witnesses: list[Any], rows: Any) -> Any:
+    """With the types and blocks of the whole. Labels that need no other type are not copied."""
+    labels = (pd.DataFrame(index=each.index) for each in witnesses)
+    are_kept = rows.index.dtype != object or rows.index.nlevels > 1
+    if not (are_kept and all(have_same_types(pd.DataFrame(index=rows.index), e) for e in labels)):
+        return _concat([*witnesses, rows]).iloc[len(witnesses) :]
+    joined = _concat([each.reset_index(drop=True) for each in (*witnesses, rows)])
+    return joined.iloc[len(witnesses) :].set_axis(rows.index)
+
+
+def _have_one_form(one: Any, other: Any) -> bool:
+    blocks = (sharing.groups_of(each) if each.ndim == 2 else each.name for each in (one, other))
+    return have_same_types(one, other) and next(blocks) == next(blocks) and one.attrs == other.attrs

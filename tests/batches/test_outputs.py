@@ -1,0 +1,104 @@
+"""Partitions that are sorted, grouped or concatenated on disk give what Dask gives, bit for bit."""
+
+import math
+import random
+
+import pytest
+
+from slackwater.dask_compat.batches import parts
+from slackwater.task.data.unloaded import Unloaded
+from tests.exchange import kinds
+
+from .programs import check, from_frames, program, rows, seeds
+
+SORTABLE = [
+    "int",
+    "float",
+    "float32",
+    "bool",
+    "str",
+    "Int32",
+    "known",
+    "time",
+    "Tokyo",
+    "arrow int",
+]
+
+
+@pytest.fixture(autouse=True)
+def parts_do_not_fit_together(monkeypatch):
+    joined = parts._joined
+
+    def unloaded(values, copies):
+        return joined([Unloaded(lambda each=each: each, math.inf) for each in values], copies)
+
+    monkeypatch.setattr(parts, "_joined", unloaded)
+
+
+def table(pick, kind, count=None, size=100):
+    count = count or pick.choice([1, 3, 4])
+    return from_frames(pick, [rows(pick, size, kind, size * at) for at in range(count)])
+
+
+@seeds(12)
+def test_a_sort(monkeypatch, seed):
+    pick = random.Random(seed)
+    frame, by = table(pick, pick.choice(SORTABLE)), pick.choice(["k", "k", ["k", "x"], ["k", "t"]])
+    if frame.npartitions == 1:
+        by = pick.choice([by, "x", "x", "v", ["x", "v"]])
+    options = {
+        "ascending": pick.choice([True, False, [True, False] if type(by) is list else False]),
+        "na_position": pick.choice(["first", "last"]),
+        "ignore_index": pick.random() < 0.3,
+    }
+    run = program(pick) if seed % 2 else lambda each: each
+    print(by, options)
+    if seed % 5:
+        ended = check(monkeypatch, pick, lambda: run(frame.sort_values(by, **options)), 10_000)
+    else:
+        ended = check(monkeypatch, pick, lambda: frame.set_index("k"), 10_000)
+    assert ended["_Sorted"] or seed % 2
+
+
+GROUPED = {
+    "distinct rows": lambda f, _: f[["a", "x"]].drop_duplicates(),
+    "last rows": lambda f, out: f.drop_duplicates(["a", "t"], keep="last", split_out=out),
+    "distinct values": lambda f, out: f.u.round(2).unique(split_out=out),
+    "counts": lambda f, out: (f.a * 3 + f.k).value_counts(split_out=out + 1),
+    "distinct counts": lambda f, out: f.groupby("k").u.nunique(split_out=out),
+    "sum": lambda f, out: f.groupby("a").u.sum(split_out=out, split_every=2),
+    "sums": lambda f, out: f.groupby(["a", "t"])[["u", "v"]].sum(split_out=out),
+    "means": lambda f, out: f.groupby(["t", "k"])[["u", "v"]].mean(split_out=out).reset_index(),
+    "variances": lambda f, out: f.groupby("a").u.var(split_out=out),
+    "in order": lambda f, _: f.groupby(["t", "a"], sort=True).u.sum(split_out=1),
+    "several": lambda f, out: f.groupby(["a", "k"]).agg(
+        {"u": ["sum", "std"], "x": "first"}, split_out=out
+    ),
+    "each alone": lambda f, out: f.groupby(["u", "k"]).a.sum(split_out=out),
+}
+
+
+@seeds(1)
+@pytest.mark.parametrize("name", GROUPED)
+def test_rows_are_grouped_by_their_whole_key(monkeypatch, name, seed):
+    pick = random.Random(f"{name} {seed}")
+    frame, outputs = table(pick, pick.choice(SORTABLE), 4), pick.choice([1, 1, 2])
+    ended = check(monkeypatch, pick, lambda: GROUPED[name](frame, outputs), 8_000)
+    assert ended["_Totals"] or ended["_Kept"]
+
+
+@seeds(12)
+def test_a_concatenation(monkeypatch, seed):
+    pick = random.Random(seed)
+    family = pick.choice([*kinds.FAMILIES, ["unknown"], *zip(kinds.KINDS, strict=False)])
+    index, frames = pick.choice([*kinds.SPECIAL_INDEXES, "str", "object text"]), []
+    for at in range(pick.choice([2, 5])):
+        frame = rows(pick, pick.choice([0, 1, 60, 60]), pick.choice(family))
+        frames.append(frame.set_axis(kinds.index(index, frame.a.to_numpy() % 60, 60 * at)))
+    run = program(pick)
+    print(family, index)
+
+    def build():
+        return run(from_frames(random.Random(seed), frames).repartition(npartitions=1))
+
+    check(monkeypatch, pick, build)
