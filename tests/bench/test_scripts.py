@@ -31,6 +31,7 @@ TINY = {
     "many_clients": ("--clients 2 --workers 1", "SECONDS = LARGE_JOB_SECONDS = 0.3"),
     "oversize": ("--times 0 --jobs join group --systems slackwater duckdb", "PART_ROWS = 400"),
     "overshoot": ("256 1", "HOW = [(8, False, True)]"),
+    "paging": ("--cap 128 --times 1.5 passes", ""),
     "parts": ("squares --machines 1", "KEPT = 8 * BLOCK"),
     "placement": ("--seeds 1", "SCENARIOS = {'tiny': Scenario(_of(shapes.nightly, 8), 2)}"),
     "plot": ("", ""),

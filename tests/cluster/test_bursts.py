@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from slackwater.client.errors import TaskMemoryError
 from slackwater.runtime.measures import anonymous_memory, process_tree
 from tests.cluster.rig import MIB, Rig
 
@@ -49,7 +48,7 @@ def test_nor_does_one_that_takes_more_than_there_is():
             task, deadline = rig.on("0", make_burst(), 20 * MIB), time.monotonic() + 120
             while not task.done():  # the rig's own looks are too far apart
                 assert sum(map(anonymous_memory, pids)) <= rig.cap and time.monotonic() < deadline
-            assert isinstance(task.exception(), TaskMemoryError)
+            assert task.result() is None
 
 
 def make_large_task():

@@ -10,10 +10,12 @@ from slackwater.client.errors import KilledWorker, TaskMemoryError
 from tests.cluster import chores
 from tests.cluster.rig import MIB, Rig, eventually
 
+SPILL_LIMIT = 1280 * MIB  # at which a task that never stops growing fails
+
 
 @pytest.fixture(scope="module")
 def pair():
-    with Rig(2) as rig:
+    with Rig(2, spill_limit=SPILL_LIMIT) as rig:
         rig.kept = rig.fill("0", 32) | rig.fill("1", 32)
         yield rig
 
@@ -49,6 +51,8 @@ def test_a_result_of_most_of_the_cap_is_stored_used_and_gathered(full, kind, mib
     ("call", "expected"),
     [
         ((chores.use, 200), 200),
+        ((chores.use, 300), 300),
+        ((chores.in_a_subprocess, 400), 400),
         ((chores.in_a_fork, chores.use, 120, 0.1), 0),
         ((chores.fork_while_holding, 150), 0),
         ((chores.in_a_subprocess, 150), 150),
@@ -68,10 +72,8 @@ def test_a_task_gets_the_memory_that_it_needs(full, call, expected):
 @pytest.mark.parametrize(
     "call",
     [
-        (chores.use, 300),
         (chores.hoard,),
         (chores.in_a_fork, chores.hoard),
-        (chores.in_a_subprocess, 400),
         (chores.in_shared_memory, 400),
         (chores.in_a_memory_file, 400),
     ],
@@ -110,14 +112,13 @@ def test_writing_into_a_large_input_leaves_it_unchanged(full, mib):
     assert full.on("0", operator.getitem, array, 0).result() == 0
 
 
-def test_inputs_that_cannot_fit_together_are_refused(full):
+def test_inputs_that_cannot_fit_together_are_paged(full):
     blocks = full.fill("1", 288, each=32)
-    with pytest.raises(TaskMemoryError, match=r"288 MiB of inputs.*256 MiB"):
-        full.on("0", len, list(blocks.values())).result()
+    assert full.on("0", lambda it: all(map(chores.is_block, it.values(), it)), blocks).result()
 
 
 def test_slots_share_an_input_and_compete_for_grants(tmp_path):
-    with Rig(1, slots=3) as rig:
+    with Rig(1, slots=3, spill_limit=SPILL_LIMIT) as rig:
         kept = rig.fill("0", 208, each=16)
         shared = rig.on("0", chores.make, "array", 80)
         meeting = [rig.on("0", chores.meet, tmp_path, 3, shared) for _ in range(3)]
@@ -162,5 +163,4 @@ def test_results_that_leave_memory_hide_none_of_a_tasks_shared_memory():
     with Rig(1, cap=640 * MIB) as rig:
         kept = [rig.on("0", chores.make, "bytes", 64 + index) for index in range(6)]
         wait(kept)
-        with pytest.raises(TaskMemoryError):
-            rig.on("0", chores.in_shared_and_private_memory, 350).result()
+        assert rig.on("0", chores.in_shared_and_private_memory, 350).result() == 350 * MIB

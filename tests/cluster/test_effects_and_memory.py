@@ -6,14 +6,8 @@ import os
 import dask
 import pytest
 
-from slackwater import ClusterFull, Event, TaskMemoryError, worker_client
+from slackwater import Event, worker_client
 from tests.cluster.rig import MIB, Rig
-
-OPEN = pytest.mark.xfail(
-    strict=True,
-    raises=(ClusterFull, TaskMemoryError),
-    reason="journal/bugs/task-that-has-written-fails-though-it-fits.md",
-)
 
 
 @pytest.mark.filterwarnings("ignore:a task was stopped")
@@ -57,7 +51,6 @@ def test_a_cache_serves_one_function_under_any_keys():
         assert len(set(rig.client.gather(rig.client.map(predict, cities, key=cities)))) == 1
 
 
-@OPEN
 def test_children_fit_beside_parents_that_have_logged(tmp_path):
     def parent(own, other):
         (tmp_path / own).write_text("begun")

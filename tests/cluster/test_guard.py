@@ -27,11 +27,14 @@ def guards(rig):
 
 def test_one_long_system_call_cannot_pass_the_cap_even_after_the_guard_was_killed(tmp_path):
     def read_at_once(mib):
+        import ctypes
         import mmap
 
         with open(tmp_path / "holes", "w+b") as file:
             file.truncate(mib * MIB)
-            return os.preadv(file.fileno(), [mmap.mmap(-1, mib * MIB, mmap.MAP_PRIVATE)], 0)
+            block = ctypes.c_char.from_buffer(mmap.mmap(-1, mib * MIB, mmap.MAP_PRIVATE))
+            libcs_own = ctypes.CDLL("libc.so.6").read  # which the gate does not cut into pieces
+            return libcs_own(file.fileno(), ctypes.byref(block), ctypes.c_size_t(mib * MIB))
 
     with Rig(1) as rig:
         (first,) = guards(rig)

@@ -20,7 +20,7 @@ import pandas as pd
 import pyarrow as pa
 import pytest
 
-from slackwater import Client, TaskMemoryError, wait
+from slackwater import Client, wait
 from tests.cluster.rig import MIB, Rig, eventually
 
 
@@ -318,8 +318,7 @@ def test_another_users_task_does_not_destroy_a_result_that_stays():
     ):
         connection = rig.client.submit(lambda: (socket.socket(), 5))
         assert (first := rig.client.submit(lambda it: it[1], connection)).result(120) == 5
-        with pytest.raises(TaskMemoryError):
-            call(bob, grow)
+        assert call(bob, grow) == 900
         assert call(rig.client, lambda it: it[1] + 1, connection) == 6 and first
 
 

@@ -100,7 +100,7 @@ def test_users_orders_are_carried_out_even_with_policies_off():
 
 
 def test_pressure_drops_a_spare_copy_but_not_one_that_a_user_asked_for():
-    with Rig(2) as rig:
+    with Rig(2, spill_limit=512 * MIB) as rig:
         asked_for, spare = rig.fill("0", 16).values()
         rig.client.replicate([asked_for])
         wait([rig.on("1", len, spare)])

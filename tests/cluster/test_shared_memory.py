@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from slackwater import wait
-from slackwater.client.errors import TaskMemoryError
 from tests.cluster.rig import MIB
 from tests.deploy.processes import eventually
 
@@ -66,7 +65,11 @@ def test_what_is_added_to_an_older_file_still_counts(tmpfs, fleet):
             subprocess.run(f"head -c {MIB} /dev/zero >> {tmpfs}/log", shell=True, check=True)
         return len(b"x" * (140 * MIB))
 
-    assert isinstance(fleet.start(1).submit(work).exception(120), TaskMemoryError)
+    client = fleet.start(1)
+    task = client.submit(work)
+    assert task.result(120) == 140 * MIB
+    (explanation,) = client.ask("explain", name=task.key)
+    assert "page" in [each["action"] for each in explanation["decisions"]]  # it would fit alone
 
 
 # A task must not be charged for files in memory that it did not write.

@@ -13,7 +13,7 @@ from tests.cluster.rig import MIB, Rig, eventually
 
 @pytest.fixture(scope="module")
 def rig():
-    with Rig(1) as rig:
+    with Rig(1, spill_limit=1024 * MIB) as rig:
         yield rig
 
 

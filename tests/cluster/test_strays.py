@@ -1,7 +1,6 @@
 """Nothing that a task starts or writes escapes its node's accounts."""
 
 import os
-import re
 import signal
 import subprocess
 import sys
@@ -135,7 +134,7 @@ def test_room_is_reserved_for_many_threads_before_they_can_fill_it():
 @pytest.mark.parametrize("mark", ["repeatable", "once", None])
 @pytest.mark.filterwarnings("ignore:a task was stopped")
 def test_of_two_tasks_that_fit_only_one_at_a_time(tmp_path, mark):
-    """One starts again if its effect may be repeated, and otherwise fails."""
+    """One starts again if its effect may be repeated, and is otherwise paged."""
     (ledger := tmp_path / "ledger").touch()
 
     def grow(name):
@@ -150,12 +149,6 @@ def test_of_two_tasks_that_fit_only_one_at_a_time(tmp_path, mark):
 
     with Rig(1, slots=2) as rig, dask.annotate(**{mark: True} if mark else {}):
         tasks = [rig.client.submit(lambda: grow("a")), rig.client.submit(lambda: 0 + grow("b"))]
-        errors = [each.exception(120) for each in tasks]
-        assert all(each.result() == 160 for each in tasks if each.status == "finished")
-    if mark == "repeatable":
-        assert errors == [None, None] and len(ledger.read_text().split()) == 3
-        return
-    (error,) = filter(None, errors)
-    why = "only once" if mark else "had written a file"
-    assert re.search(f"did not fit beside.*{why}.*resources", str(error))
-    assert sorted(ledger.read_text().split()) == ["a", "b"]
+        assert [each.result(120) for each in tasks] == [160, 160]
+    lines = ledger.read_text().split()
+    assert set(lines) == {"a", "b"} and len(lines) == (3 if mark == "repeatable" else 2)

@@ -109,11 +109,9 @@ def test_children_that_have_had_effects_do_not_wait_for_memory_for_ever():
     assert node.running == [1]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/tasks-fail-beside-a-slow-parent.md"
-)
 def test_other_tasks_with_effects_outwait_a_parent_whose_children_are_elsewhere():
     node = Nesting(slots=3)
+    node.machine.store.disk.takes_pages = True
     node.start(1), node.start(2), node.start(3)
     node.secedes(0, 600)
     for _ in range(45):

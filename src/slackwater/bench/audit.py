@@ -1,7 +1,8 @@
 """Measures nodes through /proc, from a process of its own, trusting nothing that they report.
 
 A node is a process and its descendants. Its memory is their anonymous memory plus their
-shared-memory files. Memory is sampled, so a spike shorter than the interval can be missed.
+shared-memory files, and what is cached of the files that tasks are paged to. Memory is sampled, so
+a spike shorter than the interval can be missed.
 
 No sample is skipped while a node could be over its cap. Pages that move between two reads, as from
 a task's heap to the store, count twice, so a node that seems over is stopped and read again.
@@ -10,6 +11,7 @@ a task's heap to the store, count twice, so a node that seems over is stopped an
 from __future__ import annotations
 
 import contextlib
+import ctypes
 import os
 import select
 import signal
@@ -23,6 +25,7 @@ from typing import Self
 import msgspec
 
 from slackwater.config.limits import KIB
+from slackwater.system.linux import libc
 
 INTERVAL_SECONDS = 0.05
 # Walking a node's page tables slows it. This share of the time is spent on one that is surely under
@@ -31,6 +34,7 @@ EXACT_SHARE = 0.1
 STOP_SECONDS = 0.1  # for a process to stop; one that takes longer is in a system call, as for I/O
 _IO_FIELDS = {"write_bytes": "disk_written", "read_bytes": "disk_read", "rchar": "read_by_calls"}
 _SHARED_MEMORY_PREFIXES = ("/memfd:", "/dev/shm/")
+_PAGING_FILE, _SYS_CACHESTAT = "/slackwater-pages-", 451
 
 
 class Usage(msgspec.Struct):
@@ -193,10 +197,21 @@ def _open_shared_files(pid: int) -> dict[tuple[int, int], int]:
         for descriptor in os.listdir(f"/proc/{pid}/fd"):
             path = f"/proc/{pid}/fd/{descriptor}"
             with contextlib.suppress(OSError):
-                if os.readlink(path).startswith(_SHARED_MEMORY_PREFIXES):
+                if (target := os.readlink(path)).startswith(_SHARED_MEMORY_PREFIXES):
                     status = os.stat(path)
                     files[status.st_dev, status.st_ino] = 512 * status.st_blocks
+                elif _PAGING_FILE in target:
+                    status = os.stat(path)
+                    files[status.st_dev, status.st_ino] = _cached(path)
     return files
+
+
+def _cached(path: str) -> int:
+    """What the kernel has of a file in memory. It says so from Linux 6.5, and this is 0 before."""
+    whole, pages = (ctypes.c_uint64 * 2)(), (ctypes.c_uint64 * 5)()
+    with open(path, "rb", buffering=0) as file:
+        libc.syscall(_SYS_CACHESTAT, file.fileno(), whole, pages, 0)
+    return int(pages[0]) * os.sysconf("SC_PAGESIZE")
 
 
 class _Sampler:

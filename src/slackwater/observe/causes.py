@@ -86,7 +86,30 @@ def main_cause(report: Report) -> tuple[str, str]:
     cause, sentence = _main_cause(report)
     if report.job.obstacle and cause == "failed":
         sentence += f" {obstacle_text(report.job.obstacle)}"
+    sentence += _paged(report) + _cut(report)
     return cause, sentence + "".join(f" Slow meanwhile was {each}." for each in report.slow)
+
+
+def _paged(report: Report) -> str:
+    if not (tasks := total_of(report, "paged")):
+        return ""
+    size, seconds = total_of(report, "bytes_paged"), fsum(g.paging for g in report.groups)
+    return (
+        f" Paging {count_text(tasks, 'task')} that did not fit in memory, most of all "
+        f"{_most(report, lambda g: g.bytes_paged).name}, put {size_text(size)} on disk and cost "
+        f"{seconds_text(seconds)}."
+    )
+
+
+def _cut(report: Report) -> str:
+    if not (tasks := total_of(report, "cut")):
+        return ""
+    size, seconds = total_of(report, "bytes_cut"), fsum(g.cutting for g in report.groups)
+    return (
+        f" To fit in memory, {count_text(tasks, 'task')}, most of all "
+        f"{_most(report, lambda g: g.batches).name}, ran in {total_of(report, 'batches'):,} "
+        f"batches, which put {size_text(size)} on disk and took {seconds_text(seconds)}."
+    )
 
 
 def _decisive(report: Report) -> float:

@@ -125,6 +125,8 @@ def group_columns(groups: list[GroupReport]) -> dict[str, list[str]]:
         "copied": (size_text, [group.bytes_copied for group in groups]),
         "exchanged": (size_text, [group.bytes_exchanged for group in groups]),
         "spilled": (size_text, [group.bytes_spilled for group in groups]),
+        "paged": (size_text, [group.bytes_paged for group in groups]),
+        "batches": ("{:,}".format, [group.batches for group in groups]),
         "recomputed": ("{:,}".format, [group.recomputed for group in groups]),
         "started again": ("{:,}".format, [group.restarts for group in groups]),
     }

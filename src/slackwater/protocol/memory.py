@@ -10,7 +10,7 @@ from __future__ import annotations
 from enum import IntEnum
 
 from slackwater.config.limits import MIB
-from slackwater.protocol.base import Message
+from slackwater.protocol.base import Message, Record
 
 SPARE = MIB  # left to a process whose limit is lowered, so that reading an order needs no grant
 LEAST_FREE_HEAP = 4 * MIB  # less freed heap is not worth giving back
@@ -43,6 +43,7 @@ class NeedMemory(Message):
     free_heap: int = 0
     exposed: int = 0  # that its threads could fill unseen, at worst. They wait until it is cleared
     had_effect: bool = False  # as in Holding
+    unpageable: int = 0  # shared memory, and that of programs without the gate
 
 
 class Allow(Message):
@@ -57,5 +58,32 @@ class Recount(Message):
     keep: int | None = None  # if it holds more than this, its free heap goes too
 
 
-FromGate = Holding | NeedMemory
-ToGate = Allow | Recount
+class Window(Message):
+    """The process and its children page their memory, so as to hold no more than this."""
+
+    size: int  # or 0, once their task has ended
+    granule: int  # what a fault brings back
+    reserve: int  # of `size`, that is kept free for each thread that can run
+
+
+class Paged(Message):
+    """The sums since its first Window. Comes at each tick, and before each Holding."""
+
+    read: int = 0
+    written: int = 0
+    worked: float = 0.0  # seconds of CPU time, outside the kernel
+    on_disk: int = 0  # now
+    error: int = 0  # an errno
+    source: str = ""  # the last file that its task opened to read
+
+
+class Detour(Record):
+    """What it cost a task to go through the disk, as it did not fit in memory."""
+
+    written: int = 0
+    seconds: float = 0.0
+    batches: int = 0  # if it was cut, and not paged
+
+
+FromGate = Holding | NeedMemory | Paged
+ToGate = Allow | Recount | Window

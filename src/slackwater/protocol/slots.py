@@ -10,6 +10,7 @@ from slackwater.protocol.base import Failure, Fence, Message, Output, Record, Sc
 from slackwater.protocol.intents import Intent, IntentRecorded
 from slackwater.protocol.libraries import Import, Importing
 from slackwater.protocol.live import Costly, Hold, Loaded, Stale
+from slackwater.protocol.memory import Detour
 from slackwater.protocol.observing import Sampled, Timed
 from slackwater.protocol.plugins import Applied
 
@@ -224,6 +225,7 @@ class Result(Message):
     is_unique: bool = False  # see Done.is_unique
     left_files: bool = False  # as in Done
     sent: bool = False  # as in Done
+    cut: Detour | None = None
 
 
 class Raising(Message):

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from slackwater.protocol.base import Failure, Fence, Message, Output, Record, ScriptEnded
+from slackwater.protocol.memory import Detour
 
 Made = tuple[int, int, int, int]  # a result's key, checksum, basis and meaning, as in Done
 Drawn = tuple[int, dict[int, str]]  # a key, and its Done.drew
@@ -41,6 +42,7 @@ class Run(Message):
     most_scratch: int = 0  # that any similar task has needed lately
     linger_ms: int = 0  # for which its Done may wait for others, as the scheduler is busy
     longest: int = 0  # seconds that a similar task of much scratch has run
+    room_elsewhere: int = 0  # the most that any worker could give it, or 0 if it must not move
     # Its particulars, which are set only if it has options or has finished before.
     sets_up: bool = False  # it runs in the parent of the task processes, which inherit what it did
     is_personal: bool = False  # if it `sets_up`: only for its user, who is no operator
@@ -129,6 +131,8 @@ class Done(Message):
     is_unique: bool = False  # a second run is known to give another value
     left_files: bool = False  # or objects, so a second run is one of the REPLAYS
     sent: bool = False  # it ran a program or sent a request, which no replay can leave out
+    paged: Detour | None = None
+    cut: Detour | None = None
 
 
 def same_numbers(step: str, earlier: str) -> str:
@@ -140,6 +144,14 @@ def same_numbers(step: str, earlier: str) -> str:
     )
 
 
+class Outgrown(Record):
+    """Another worker could give a task more."""
+
+    size: int  # the least that it needs, with its inputs and its process
+    scratch: int  # the part of that which it has been seen to take itself
+    room: int  # the most that this worker could give
+
+
 class Erred(Message):
     key: int
     failure: Failure
@@ -147,6 +159,7 @@ class Erred(Message):
     had_effect: bool = False  # so a lack of memory is no reason to start it elsewhere
     left_files: bool = False  # as in Done
     sent: bool = False  # as in Done
+    outgrown: Outgrown | None = None
 
 
 class Returned(Message):

@@ -163,7 +163,7 @@ class ResultView(Struct):
 
 class Decision(Struct):
     time: float
-    action: str  # "add", "drop", "keep", "spill", "recompute", "pause", "resume", "lost", ...
+    action: str  # "add", "drop", "keep", "spill", "page", "cut", "recompute", "pause", "lost", ...
     name: str  # of the result; "" if it concerns only a worker
     worker: str
     reason: str
@@ -321,6 +321,13 @@ class GroupReport(Struct):
     in_io: int = 0  # waiting for a disk,
     asleep: int = 0  # or waiting for anything else but a core
     bytes_refetched: int = 0  # of those copied, to a worker that had dropped the same result
+    paged: int = 0  # runs whose own memory was paged to disk,
+    bytes_paged: int = 0
+    paging: float = 0.0  # and the seconds that it cost them
+    cut: int = 0  # runs that worked in batches, to fit in memory
+    batches: int = 0
+    bytes_cut: int = 0  # that went through the disk
+    cutting: float = 0.0
 
 
 class Report(Struct):

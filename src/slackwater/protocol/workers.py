@@ -110,6 +110,7 @@ class Health(Message):
     disk_size: int = 0  # bytes that its disk would take if nothing else were on it
     packed: int = 0  # plain bytes that are packed in memory, and have a place kept on disk
     lent: int = 0  # slots that readers have lately lent at once, while they waited for storage
+    for_one_task: int = 0  # the most that it could give, with every result spilled
 
 
 class Locate(Message):

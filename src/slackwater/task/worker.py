@@ -14,6 +14,7 @@ import xxhash
 from slackwater import program
 from slackwater.protocol.base import ScriptEnded, as_checksum
 from slackwater.protocol.intents import Intent, IntentRecorded
+from slackwater.protocol.memory import Detour
 from slackwater.protocol.slots import Access, Identity, MayGoOn, NeedAccess, Secede
 from slackwater.unsupported import WORKER_ATTRIBUTES, refusal
 
@@ -134,6 +135,7 @@ class Task:
         self.let_go: Callable[[], object] | None = None  # of its inputs, once it has loaded all
         self.at_result: list[Callable[[int], Any]] = []  # one for each future that it has pickled
         self.is_unique = False  # see Done.is_unique
+        self.cut: Detour | None = None
         self.may_repeat_draws = False  # of another task that was given the same generator
         self.has_seceded = False  # by `secede`, and not only for one wait
         self.is_ending = False  # so `at_end` may have been called already
@@ -266,6 +268,13 @@ def let_go_of_inputs() -> None:
     """Frees the stored inputs now, if nothing refers to them and no later step needs them."""
     if task is not None and task.let_go is not None:
         task.let_go()
+
+
+def note_cut(batches: int, disk_bytes: int, seconds: float) -> None:
+    """For the report: the running task has worked in batches, as it would not have fitted whole."""
+    if task is not None:
+        old = task.cut or Detour()
+        task.cut = Detour(old.written + disk_bytes, old.seconds + seconds, old.batches + batches)
 
 
 def _forget_task() -> None:

@@ -22,8 +22,14 @@ class Needs:
     usual: int = 0
     most: int = 0  # a decaying maximum
     longest: int = 0  # seconds, for which one that needed half of that has run
+    whole: int = 0  # what one needed, with its inputs, that was too much for its worker
     _recent: tuple[int, ...] = ()
     _of_long: tuple[int, ...] = ()  # the same, but 0 for a short task
+
+    def outgrew(self, scratch: int, whole: int) -> None:
+        self.whole = whole
+        if scratch:
+            self.learn(scratch, 0.0)
 
     def learn(self, need: int, seconds: float) -> None:
         self._recent = need, *self._recent[: RECENT - 1]

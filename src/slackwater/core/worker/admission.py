@@ -194,16 +194,25 @@ class Admission:
         return False
 
     def _start_from_disk(self, task: Task, slot: Process) -> bool:
-        store, waiting = self._store, False
+        """Inputs that other workers have pass through memory, a few at a time."""
+        store, waiting, absent = self._store, False, []
         for each in task.stored:
-            copy = store.copies.get(each.key)
-            if copy is None or copy.checksum != each.checksum:
+            if (copy := store.copies.get(each.key)) is None:
+                absent.append(each)
+                continue
+            if copy.checksum != each.checksum:
                 self._endings.end(task)
                 return True
             if not store.put_on_disk(copy):
                 self._endings.refuse(task)
                 return True
             waiting |= bool(copy.busy) or copy.packed >= 0
+        for each in absent:
+            if (short := task.stage(store, [each], self._ledger.usable // 16)) and not waiting:
+                return self._make_room(task, slot, short)
+            waiting = True
+            if short:
+                break
         self.blocked = waiting
         return not waiting and self._start(task, slot, may_reclaim=True)
 

@@ -19,6 +19,7 @@ class Disk(Extents):
         super().__init__(self.limit)
         self.error = ""  # until a write succeeds
         self.free_space = NO_LIMIT  # of the file system, as last measured
+        self.takes_pages = False  # tasks can be paged to it, as simulated ones can't
         self._effects = effects
         self.retry_at = 0.0
         self._reaches_past_limit = False

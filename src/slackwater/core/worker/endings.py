@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+import signal
 from collections import deque
 
 from slackwater.config.limits import MIB
 from slackwater.core.worker.events import SlotDied
+from slackwater.core.worker.paging import Paging
 from slackwater.core.worker.pausing import Pausing
 from slackwater.core.worker.printing import Printing
 from slackwater.core.worker.processes.process import Process, pinned_bytes
@@ -23,7 +25,7 @@ from slackwater.core.worker.store import Store
 from slackwater.protocol import slots as process
 from slackwater.protocol import tasks as link
 from slackwater.protocol.base import Cause, Failure, Output
-from slackwater.protocol.memory import Stage
+from slackwater.protocol.memory import Paged, Stage
 
 
 def may_run_again(slot: Process) -> bool:
@@ -47,6 +49,7 @@ class Endings:
     ) -> None:
         self.begun: deque[int] = deque(maxlen=RECENT_RESULTS)  # see Register.begun
         self.restarting: dict[int, Task] = {}  # in no queue or process: see Restarting
+        self.paging = Paging(store, slots)
         self._ledger = store.ledger
         self._store = store
         self._slots = slots
@@ -89,6 +92,8 @@ class Endings:
         if code == process.DISK_FAILED_EXIT and to_disk:
             self._store.disk.failed("a result could not be written", self._store.now)
             self.refuse(task)
+        elif slot.pager and code == -signal.SIGBUS:
+            self._cannot_page(slot, task, "the spill disk is full or failing")
         elif event.overreached:
             self.end(task, Failure(Cause.LOST, OVERREACHED))
         elif event.overheld:
@@ -161,6 +166,8 @@ class Endings:
         """Its task must give way to others, and start again later."""
         task = slot.task
         assert task is not None
+        if reason is Reason.OUSTED and task.is_tied and self.paging.may_begin(slot):
+            return self.paging.begin(slot)
         wanted = slot.request.wanted if slot.request else slot.held
         task.least = max(task.least, wanted - slot.base)
         task.scratch = max(task.scratch, 2 * task.least)  # it had not finished growing
@@ -169,11 +176,18 @@ class Endings:
     def cannot_fit(self, slot: Process, size: int) -> None:
         """Its task needs this much in all, and there would be less even with no other running.
 
-        It starts again without one more thing that was in its way, if there is one.
+        It starts again without one more thing that was in its way, if there is one. Or else it goes
+        to a worker that has more, or is paged.
         """
         task, slots, usable, cap = slot.task, self._slots, self._ledger.usable, self._ledger.cap
         assert task is not None
         left, pinned = slot.left_behind, pinned_bytes([slot])
+        if slot.pager and slot.request:
+            held = "shared memory, stacks or other programs, which can't be paged"
+            return self._cannot_page(slot, task, f"{size // MIB:,} MiB of that is {held}")
+        may_page = self.paging.may_begin(slot) and slot.request is not None
+        if may_page and (task.is_tied or slot.is_irreplaceable):
+            return self.paging.begin(slot)
         hopeless = self.obstacle() or task.run.once
         may = [each for each in Reason if task.may_restart(each) and not hopeless]
         is_decisive = left > MIB and size - left + pinned <= usable < size + pinned
@@ -192,8 +206,57 @@ class Endings:
             self._fail(task, slot.raising)
         elif Reason.LEFT_BEHIND in may and is_decisive and not task.must_go_on:
             self.stop(slot, Reason.LEFT_BEHIND)
+        elif size and self.moves(task, size + pinned, size - slot.base):
+            return
+        elif (
+            Reason.STORED_INPUTS in may
+            and (pinned > usable // 2 if may_page else bool(slot.next_inputs))
+            and self.read_from_disk(task)
+        ):
+            self.stop(slot, Reason.STORED_INPUTS)
+        elif may_page:
+            self.paging.begin(slot)
         else:
             self.refuse(task, size and size + pinned)
+
+    def moves(self, task: Task, size: int, scratch: int = 0) -> bool:
+        """Gives back a task that needs `size`, if another worker could hold it, or far more."""
+        room, other = self._ledger.for_one_task, task.run.room_elsewhere
+        is_better = other > room + self._ledger.cap // 32 and (size <= other or other > 2 * room)
+        if not is_better or task.run.sets_up or (task.has_begun and task.is_tied):
+            return False
+        failure = Failure(Cause.NO_ROOM, f"needs {size // MIB:,} MiB or more")
+        self.end(task, failure, outgrown=link.Outgrown(size, scratch, room))
+        return True
+
+    def read_from_disk(self, task: Task) -> bool:
+        """Has a task load its inputs straight from the disk, and be paged, if that can be done."""
+        store, disk = self._store, self._store.disk
+        for each in task.stored:
+            copy = store.copies.get(each.key)
+            if copy.assembled if copy else each.size > self._ledger.for_one_task * 7 // 8:
+                return False
+        if not disk.takes_pages or disk.room < sum(each.size for each in task.stored):
+            return False
+        task.from_disk, task.stepwise, task.fits_card, task.reused = True, False, False, []
+        task.loaded = frozenset()
+        return True
+
+    def paged(self, slot: Process, paged: Paged) -> None:
+        if slot.pager and slot.task and (obstacle := self.paging.note(slot, paged)):
+            self._cannot_page(slot, slot.task, obstacle)
+
+    def _cannot_page(self, slot: Process, task: Task, obstacle: str) -> None:
+        assert slot.pager is not None
+        size = max(slot.pager.size, slot.peak)
+        failure = self.too_large(f"needs {size // MIB:,} MiB or more")
+        if source := slot.pager.latest.source:
+            failure.text += f". It had read {source}"
+        failure.text += (
+            f". It was being paged to disk, but {obstacle}. Give it smaller files, partitions or "
+            f"chunks, or a worker with more {'disk or ' * ('spill' in obstacle)}memory"
+        )
+        self.end(task, failure)
 
     def stop(self, slot: Process, reason: Reason) -> None:
         task, is_loading = slot.task, slot.request and slot.request.stage is Stage.LOADING
@@ -203,6 +266,7 @@ class Endings:
 
     def leave(self, slot: Process, is_tainted: bool, goes_on: bool = False) -> None:
         """A process that keeps results has made its own copy of any input that it refers to."""
+        self.paging.end(slot)
         slot.is_spent |= is_tainted
         if goes_on:
             self._slots.part(slot, slot.task)
@@ -238,7 +302,11 @@ class Endings:
             self.end(task, self.too_large(f"needs {needs}"))
 
     def end(
-        self, task: Task, failure: Failure | None = None, raised: process.Raised | None = None
+        self,
+        task: Task,
+        failure: Failure | None = None,
+        raised: process.Raised | None = None,
+        outgrown: link.Outgrown | None = None,
     ) -> None:
         """With no failure it goes back to the scheduler."""
         self._withdraw(task)
@@ -249,15 +317,21 @@ class Endings:
             if not (failure and failure.cause is Cause.RAISED):
                 failure = not_started_again(failure or Failure(Cause.LOST, "lost an input"))
         if failure and not task.abandoned:
-            self._report_error(task, failure, raised)
+            self._report_error(task, failure, raised, outgrown)
         else:
             crashes *= not task.abandoned
             self._outbox.append(link.Returned([key], crashes, runs=[task.run.number]))
 
-    def _report_error(self, task: Task, failure: Failure, raised: process.Raised | None) -> None:
+    def _report_error(
+        self,
+        task: Task,
+        failure: Failure,
+        raised: process.Raised | None,
+        outgrown: link.Outgrown | None,
+    ) -> None:
         is_final = task.must_go_on and failure.cause in (Cause.MEMORY, Cause.NO_ROOM)
         failure = effect_not_repeated(failure) if is_final else failure
-        report = link.Erred(task.run.key, failure, task.run.number, is_final)
+        report = link.Erred(task.run.key, failure, task.run.number, is_final, outgrown=outgrown)
         if raised:
             report.left_files, report.sent = raised.left_files, raised.sent
         if failure.cause is Cause.NO_ROOM and not is_final:  # which is no outcome, but a refusal

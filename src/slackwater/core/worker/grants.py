@@ -6,6 +6,7 @@ from math import inf
 
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
+from slackwater.core.worker.paging import KEPT_BACK
 from slackwater.core.worker.processes.process import Process, State, pinned_bytes
 from slackwater.core.worker.processes.tree import FRESH_FORK
 from slackwater.core.worker.reclaiming import PATIENCE_SECONDS, When, reclaim, take_back
@@ -46,6 +47,7 @@ class Grants:
 
     def advance(self) -> When:
         """Returns what the first process that is left waiting waits for: NOW if there is none."""
+        self._endings.paging.advance()
         while line := self._line():
             first = line[0]
             self.waiting_since = first.waiting_since or 0.0
@@ -85,8 +87,9 @@ class Grants:
             return last
         large = [each for each in working if _weight(each) > max(short, self._slots.share) // 2]
         victim = max(filter(_may_oust, [first, last, *large]), key=_age, default=None)
-        if victim is None:
-            return None
+        if victim is None:  # so the first may be paged instead
+            is_due = waited > 2 * MOST_WAIT_SECONDS and first.task.is_tied and first.request
+            return first if is_due and self._endings.paging.may_begin(first) else None
         lost = first.stuck_since - victim.started
         return victim if waited > min(max(lost, LEAST_WAIT_SECONDS), MOST_WAIT_SECONDS) else None
 
@@ -150,11 +153,14 @@ class Grants:
             return When.SOON
         lacks_reserve = slot.denied and need.exposed > 0
         extra = self._extra(slot, need) if len(line) == 1 and not lacks_reserve else 0
-        if self._grant(slot, need, extra) or self._board.clear():
+        is_too_much = slot.pager and need.wanted > max(self._most_for(slot), slot.allowance)
+        if (not is_too_much and self._grant(slot, need, extra)) or self._board.clear():
             return When.NOW
         if slot.denied and need.stage is not Stage.STORING and slot.output is not None:
             self._slots.drop_output(slot)  # a process that was denied asks for that space afresh
             return When.NOW
+        if slot.pager and self._store.now < self.waiting_since + SHRINKING_SECONDS:
+            return When.SOON  # one of its processes may have yet to page out
         if need.wanted > self._most_for(slot):  # so nothing is spilled or waited for in vain
             if need.free_heap >= LEAST_FREE_HEAP:
                 self._slots.recount(slot, keep=0)
@@ -191,7 +197,7 @@ class Grants:
         If all such tasks grew at one pace they would fill memory together, and one would be ousted.
         """
         wanted, now = need.wanted - need.free_heap, self._store.now
-        if need.wanted <= slot.allowance or need.stage is Stage.STORING:
+        if need.wanted <= slot.allowance or need.stage is Stage.STORING or slot.pager:
             return False
         waited = now - (slot.stuck_since or now)
         if waited >= MOST_WAIT_SECONDS:
@@ -237,7 +243,7 @@ class Grants:
 
     def _extra(self, slot: Process, need: NeedMemory) -> int:
         """More than was asked for, so that a growing task asks seldom. It can be taken back."""
-        if slot.task is None and slot.is_idle:  # a parent stays charged for it even after its end
+        if slot.pager or (slot.task is None and slot.is_idle):  # a parent stays charged for it
             return 0
         ledger, shares = self._ledger, 2 * self._slots.count
         growth = need.wanted - slot.allowance
@@ -253,7 +259,8 @@ class Grants:
     def _most_for(self, slot: Process) -> int:
         """What a process could have with every result spilled and every other process ended."""
         others = self._slots.least_beside(slot)
-        return self._ledger.usable - self._ledger.heap - pinned_bytes([slot]) - others
+        others += self._ledger.usable // (2 * KEPT_BACK) if slot.pager else 0
+        return self._ledger.for_one_task - pinned_bytes([slot]) - others
 
     def _grant(self, slot: Process, need: NeedMemory, extra: int = 0) -> bool:
         if grows := need.wanted > slot.allowance:
@@ -356,7 +363,7 @@ def _foreseen(slot: Process, size: int) -> int:
 
 def _may_oust(slot: Process) -> bool:
     task = slot.task
-    return task is not None and not (task.run.once or task.run.sets_up or task.must_go_on)
+    return task is not None and not (task.is_tied or task.run.sets_up or slot.pager)
 
 
 def _weight(slot: Process) -> int:
@@ -368,7 +375,7 @@ def _age(slot: Process) -> tuple[bool, int, float, int]:
     """The oldest is least. Tasks that can't start again count as oldest, the largest first, as
     only its end frees its memory. Then come ousted ones."""
     task = slot.task
-    if task and (task.run.once or task.must_go_on):
+    if task and (task.is_tied or slot.pager):
         return False, slot.base - max(slot.peak, slot.held), slot.started, slot.index
     return task is not None, -task.ousted if task else 0, slot.started, slot.index
 

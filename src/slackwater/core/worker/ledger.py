@@ -35,6 +35,11 @@ class Ledger:
         return self.cap - self.overhead
 
     @property
+    def for_one_task(self) -> int:
+        """With every result spilled."""
+        return self.usable - self.heap
+
+    @property
     def available(self) -> int:
         free = self.cap - self.overhead - self.heap - self.allowances - self.arena.used
         if self.may_fragment:  # nothing stays warm then, as a warm gap can't merge with a cold one

@@ -430,6 +430,7 @@ class WorkerMachine:
         health.overhead, health.task_memory = ledger.overhead, ledger.allowances
         health.on_disk, health.unclaimed = store.disk.used - store.unflushed, store.unclaimed.size
         health.spilled, health.read_back = store.spilled, store.read_back
+        health.for_one_task = ledger.for_one_task
         health.disk_room, health.packed = store.disk.room, store.unflushed
         return replace(health)
 

@@ -99,6 +99,11 @@ class Task(Struct, gc=False, eq=False):
         return self.had_effect and not (self.run.may_start_again or self.run.sets_up)
 
     @property
+    def is_tied(self) -> bool:
+        """Whether, once it has begun, it can finish only in its present process."""
+        return self.run.once or self.must_go_on
+
+    @property
     def is_untried(self) -> bool:
         """Whether it could come to `must_go_on`, with no similar task to tell what it needs."""
         return not (self.run.size_hint or self.run.may_start_again or self.run.sets_up)

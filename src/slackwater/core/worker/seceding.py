@@ -11,6 +11,7 @@ from collections import Counter
 from slackwater.config.limits import MIB
 from slackwater.core.worker.admission import Admission
 from slackwater.core.worker.grants import MOST_WAIT_SECONDS
+from slackwater.core.worker.paging import LEAST_WINDOW
 from slackwater.core.worker.processes.process import Process
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.slots import Slots
@@ -129,6 +130,9 @@ class Seceding:
         ]
         if rivals and (held_up or stalled):
             self._endings.oust(max(rivals, key=lambda each: (-_depth(each), each.started)))
+        elif (held_up or stalled) and (pageable := self._pageable()):
+            self._endings.paging.begin(max(pageable, key=lambda each: each.held))
+            self._stuck_for = 0.0
         elif held_up and not (slots.working() or just_asked):
             held = sum(each.held for each in slots.seceded) // MIB
             task = max(held_up, key=lambda task: task.run.depth)
@@ -140,6 +144,12 @@ class Seceding:
                     "If they may be, give them retries or annotate them repeatable"
                 )
             self._endings.end(task, Failure(Cause.NO_ROOM, reason))
+
+    def _pageable(self) -> list[Process]:
+        """Waiting tasks whose memory could go to the disk."""
+        waiting = (each for each in self._slots.all if each.has_seceded or each.is_blocked)
+        large = (each for each in waiting if each.held > LEAST_WINDOW)
+        return list(filter(self._endings.paging.may_begin, large))
 
     def _would_be_smaller(self, slot: Process) -> bool:
         """Whether a task should start again in a new process, which has only shared imports."""

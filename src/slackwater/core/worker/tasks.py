@@ -30,7 +30,7 @@ from slackwater.protocol import tasks as link
 from slackwater.protocol.base import Output, ScriptEnded, basis_of
 from slackwater.protocol.libraries import Importing
 from slackwater.protocol.live import Costly, Loaded, Stale
-from slackwater.protocol.memory import FromGate, Holding, NeedMemory
+from slackwater.protocol.memory import FromGate, Holding, NeedMemory, Paged
 from slackwater.protocol.plugins import Applied
 from slackwater.protocol.workers import Source
 
@@ -76,6 +76,8 @@ class Tasks:
         match message:
             case Holding():
                 slot.note(message, self._store.now)
+            case Paged():
+                self.endings.paged(slot, message)
             case process.Result():
                 self.finish(slot, message, goes_on=False)
             case process.Idle():
@@ -177,6 +179,7 @@ class Tasks:
                 size += footprint(each.size)
                 is_current &= self._store.use(each)
         stepwise = run.steps > 1 and size > usable // 2
+        need = run.scratch + (0 if stepwise else size)
         copies = run.writes_inputs and size <= usable // 3
         task = Task(run, stored, stepwise, run.scratch, copies, False, description)
         if stored:
@@ -188,8 +191,12 @@ class Tasks:
             self._slots.sharing.strike_cheap(task)
         if not is_current:
             self.endings.end(task)
+        elif need > self._ledger.for_one_task and self.endings.moves(task, need):
+            return
         elif usable < size < self._ledger.cap and not stepwise and self.endings.obstacle():
             self.endings.refuse(task)
+        elif size > usable * 7 // 8 and not stepwise and self.endings.read_from_disk(task):
+            self._queueing.add(task)
         elif size > usable and not stepwise:
             self.endings.end(task, self.endings.too_large(f"has {size / MIB:.0f} MiB of inputs"))
         elif run.bulk > usable * 2 // 3:
@@ -269,9 +276,10 @@ class Tasks:
         if run.inputs:
             copy.basis = basis_of([each.checksum for each in run.inputs])
         copy.meaning = result.meaning
-        task.copies_inputs |= result.tainted
+        task.copies_inputs |= result.tainted and not slot.pager
         # What the process keeps, such as a cached model, is not the task's.
-        scratch = slot.peak - slot.held
+        scratch = slot.pager.size if slot.pager else slot.peak - slot.held
+        paged = slot.pager.cost(self._store.now) if slot.pager else None
         if result.had_effect and not run.may_start_again:
             scratch = self.acting.learn(slot, run.group, scratch, copy.size)
         if result.keeps:  # before its process is idle, when it could be replaced
@@ -311,6 +319,8 @@ class Tasks:
             is_unique=result.is_unique,
             left_files=result.left_files,
             sent=result.sent,
+            paged=paged,
+            cut=result.cut,
         )
         self.reports.add_finish(done)
         self._outbox.append(done)

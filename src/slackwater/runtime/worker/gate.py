@@ -5,23 +5,38 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import ctypes
+import errno
 import mmap
 import os
+import re
 import secrets
 import time
 from collections.abc import Callable
 from functools import cache
+from pathlib import Path
 
 from slackwater.config.limits import HOLD_SECONDS
-from slackwater.protocol.memory import LEAST_FREE_HEAP, SPARE, Holding, NeedMemory, Stage
+from slackwater.protocol.memory import (
+    LEAST_FREE_HEAP,
+    SPARE,
+    Holding,
+    NeedMemory,
+    Paged,
+    Stage,
+    Window,
+)
+from slackwater.runtime.measures import process_tree
 from slackwater.runtime.worker.guard import the_guard
 from slackwater.system.build import library
 from slackwater.system.folders import memory_devices
-from slackwater.system.gate_page import MOST_DEVICES, Page, SizedFile
+from slackwater.system.gate_page import MOST_DEVICES, MOST_READ_BYTES, Page, SizedFile
 from slackwater.system.linux import memfd_create, wake_sleepers
 
 TRIM_LOOKS = 100  # a millisecond apart; a thread that waits for memory may hold malloc's lock
 _UNLIMITED = 1 << 62
+# The maps of a GPU, an RDMA card or a ring of the kernel's. Those write to pages, not to addresses.
+_DEVICE = re.compile(rb" (/dev/(?!shm/|zero)|/\[aio\])")
+_RING = b"anon_inode:[io_uring]"  # uvloop, as in a task's client, has one that only changes epoll
 
 
 class Gate:
@@ -126,6 +141,32 @@ class Gate:
         page.answers += 1
         wake_sleepers(self._answers)  # also a memory barrier
 
+    def may_page(self, size: int) -> None:
+        """A block that passes the cap by more than this is refused at once."""
+        self._page.pageable = size
+
+    def page(self, window: Window, folder: Path) -> None:
+        page = self._page
+        if not page.window:
+            page.paged_in = page.paged_out = page.worked = 0
+            if window.size and _has_device(page.root):
+                page.paging_error = errno.ENODEV
+                return
+        page.page_folder, page.granule = bytes(folder), window.granule
+        page.reserve, page.window = window.reserve, window.size
+        self._wake_trimmer()
+        self.allow(page.limit, page.denied)
+
+    def paged(self) -> Paged | None:
+        page = self._page
+        if not (page.window or page.paging_error):
+            return None
+        on_disk = sum(each.on_disk for each in page.members[: page.count])
+        listed = ctypes.string_at(page.read_paths, min(page.read_bytes, MOST_READ_BYTES))
+        source = listed[:-1].rpartition(b"\0")[2].decode(errors="replace")
+        sums = page.paged_in, page.paged_out, page.worked / 1e6
+        return Paged(*sums, on_disk, page.paging_error, source)
+
     @property
     def had_effect(self) -> bool:
         """While a task is loading, the count may still be its predecessor's."""
@@ -142,10 +183,14 @@ class Gate:
         shared = self._native.slackwater_survey(self._address, False)
         wanted = shared + self._native.slackwater_private(self._address, page.denied)
         least = shared + self._native.slackwater_private(self._address, True)
-        exposed = page.exposed if page.in_task else 0
+        exposed = page.exposed if page.in_task and not page.window else 0
+        members = page.members[: page.count] if page.window and not page.stopped else ()
+        if any(each.paging_out for each in members):  # so it will soon want less
+            wanted = least = min(wanted, page.limit)
         need = NeedMemory(
             wanted, least, Stage(page.stage), page.free_heap, exposed, self.had_effect
         )
+        need.unpageable = shared + page.foreign
         if need.wanted <= page.limit:
             if exposed <= page.cleared:
                 self.allow(page.limit, page.denied)
@@ -158,7 +203,7 @@ class Gate:
         page = self._page
         self._native.slackwater_survey(self._address, thoroughly)
         old = page.limit
-        self.allow(min(self._total(page.denied) + SPARE, old), page.denied)
+        self.allow(min(max(self._total(page.denied) + SPARE, page.window), old), page.denied)
         # A process writes its figure and then reads the limit, so one of us sees the other's.
         if (taken := min(self._total(page.denied), old)) > page.limit:
             self.allow(taken, page.denied)
@@ -170,8 +215,7 @@ class Gate:
 
         def look(looks_left: int) -> None:
             if page.untidy and looks_left:
-                page.trims += 1
-                wake_sleepers(ctypes.addressof(page) + Page.trims.offset)
+                self._wake_trimmer()
                 loop.call_later(0.001, look, looks_left - 1)
                 return
             if page.untidy:
@@ -182,9 +226,22 @@ class Gate:
             page.untidy = 1
         look(TRIM_LOOKS)
 
+    def _wake_trimmer(self) -> None:
+        self._page.trims += 1
+        wake_sleepers(ctypes.addressof(self._page) + Page.trims.offset)
+
     def _total(self, denied: bool) -> int:
         total: int = self._native.slackwater_total(self._address, denied)
         return total
+
+
+def _has_device(root: int) -> bool:
+    for pid in process_tree(root):
+        with contextlib.suppress(OSError):
+            maps = Path(f"/proc/{pid}/maps").read_bytes()
+            if _DEVICE.search(maps) or (_RING in maps and b"/uvloop/" not in maps):
+                return True
+    return False
 
 
 @cache

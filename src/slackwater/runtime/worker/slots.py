@@ -18,6 +18,7 @@ from slackwater.config.limits import HOLD_SECONDS, HUGE_PAGE, MIB
 from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker import effects, events
 from slackwater.core.worker.machine import WorkerMachine
+from slackwater.core.worker.paging import most_paged
 from slackwater.core.worker.processes.process import Process
 from slackwater.core.worker.rereading import UNREADABLE_SECONDS
 from slackwater.net.own_schedulers import Signpost
@@ -26,7 +27,7 @@ from slackwater.net.tokens import task_token
 from slackwater.protocol.base import Output, session_of
 from slackwater.protocol.intents import Intent
 from slackwater.protocol.live import Loaded
-from slackwater.protocol.memory import Allow, NeedMemory, Recount, ToGate
+from slackwater.protocol.memory import Allow, NeedMemory, Recount, ToGate, Window
 from slackwater.protocol.observing import Sampled, Timed
 from slackwater.protocol.plugins import Applied, plugin_name
 from slackwater.protocol.scripts import folder_of
@@ -124,6 +125,7 @@ class SlotDriver:
         self._behind_punches: dict[int, asyncio.Task[None]] = {}  # by process
         self._lease, self._suspended = 0.0, _seconds_suspended()
         shutil.rmtree(self._files, ignore_errors=True)
+        machine.store.disk.takes_pages = True
         self._measure()
 
     async def close(self, before_teardowns: Awaitable[object] | None) -> None:
@@ -180,6 +182,8 @@ class SlotDriver:
         for slot in machine.slots.everyone:
             if (process := self._processes.get(slot.index)) and process.is_up:
                 held += process.gate.touched
+                process.gate.may_page(self._pageable)
+                self._report_paging(process)
                 may_wait = slot.request or process.gate.is_over  # whoever waited may have ended
                 if may_wait and (need := process.gate.need()):
                     machine.collect(time.monotonic())
@@ -271,6 +275,15 @@ class SlotDriver:
     def _report(self, event: Any) -> None:
         self._machine.handle(event, time.monotonic())
 
+    @property
+    def _pageable(self) -> int:
+        disk = self._machine.store.disk
+        return min(disk.room, most_paged(self._settings.memory_limit, disk))
+
+    def _report_paging(self, process: TaskProcess) -> None:
+        if paged := process.gate.paged():
+            self._report(events.SlotSaid(process.index, paged))
+
     def _measure(self) -> int:
         self._measured_heap, self._measured_at = self._machine.ledger.heap, time.monotonic()
         overhead = self._watchdog.overhead(self._measured_heap) + self._board.resident
@@ -291,6 +304,8 @@ class SlotDriver:
         self.pacing.wake_dealt()
         if isinstance(message, Recount):
             process.gate.trim(message.keep, partial(self._recount, process))
+        elif isinstance(message, Window):
+            process.gate.page(message, self._files.parent)
         elif isinstance(message, Allow):
             process.gate.allow(message.allowance, message.denied, message.cleared)
         else:
@@ -361,6 +376,7 @@ class SlotDriver:
         if isinstance(message, Timed) or self.recorder.heard(message):
             return
         if isinstance(message, _AT_REST):
+            self._report_paging(process)
             self._report(events.SlotSaid(index, process.gate.lower()))
         self._report(events.SlotSaid(index, message))
         if type(message) is Result and len(self._machine.slots.queue) > 1:
@@ -415,6 +431,7 @@ class SlotDriver:
             Gate(cap, allowance, self._arena.descriptor, self._ties.address),
         )
         process.gate.renew(self._lease)
+        process.gate.may_page(self._pageable)
         process.life.add_done_callback(lambda life: life.cancelled() or life.result())
 
     def _command(self) -> Command:

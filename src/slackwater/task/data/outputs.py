@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import fcntl
 import mmap
 import os
 import sys
@@ -23,6 +24,9 @@ from slackwater.system.gate_page import Page
 
 _MAX_PARTS = 1024  # IOV_MAX
 _BOUNCE_BYTES = MIB
+_PIECE_BYTES = 4 * MIB
+_LEAST_UNCACHED = 4 * MIB
+_MAP_NORESERVE = 0x4000
 _WINDOW_BYTES = max(256 * KIB, 4 * PAGE)  # of the bounce buffer, read at once for a small input
 
 
@@ -80,6 +84,8 @@ class SpillFile:
         if placed.size <= _WINDOW_BYTES // 4:
             return deserialize(self._read_small(placed), copy=True)
         with self._open_plain(placed) as file:
+            if read is None and placed.size >= _LEAST_UNCACHED:
+                return deserialize(self._read_whole(file.fileno(), placed))
             try:
                 mapped = mmap.mmap(
                     file.fileno(), placed.size, prot=mmap.PROT_READ, offset=placed.offset
@@ -97,6 +103,21 @@ class SpillFile:
             finally:
                 mapped.madvise(mmap.MADV_DONTNEED)
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+    def _read_whole(self, file: int, placed: Placed) -> memoryview:
+        """Into the task's own memory, which is counted and can be paged, unlike page cache."""
+        fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT)
+        flags, digest = mmap.MAP_PRIVATE | _MAP_NORESERVE, xxh3_64()
+        whole = memoryview(mmap.mmap(-1, placed.size + -placed.size % PAGE, flags))
+        for start in range(0, placed.size, _PIECE_BYTES):
+            piece = whole[start : start + _PIECE_BYTES]
+            piece[::PAGE] = bytes(len(piece) // PAGE)  # the gate would not see the kernel touch it
+            with self._calling(), suppress(OSError):
+                os.preadv(file, [piece], placed.offset + start)
+            digest.update(piece[: placed.size - start])
+        if as_checksum(digest.intdigest()) != placed.checksum:
+            _leave_damage_to_the_worker()
+        return whole[: placed.size]
 
     def _checksum(self, mapped: mmap.mmap) -> int:
         digest = xxh3_64()

@@ -6,12 +6,14 @@ from collections import Counter, defaultdict
 from collections.abc import Collection
 from itertools import islice
 from math import ceil, inf
+from statistics import median_low
 from typing import NamedTuple
 
 from slackwater.config.limits import SCRIPT_PLACES
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.placement.constraints import resources_of
 from slackwater.core.scheduler.placement.places import places_of
+from slackwater.core.scheduler.placement.rooms import room_of
 from slackwater.core.state.cluster import SAMPLED_HOT
 from slackwater.core.state.records import Group, Job, Task, Worker
 from slackwater.core.state.users import User
@@ -28,6 +30,7 @@ class _Size(NamedTuple):
     slots: float
     room: float
     resources: dict[str, float]
+    for_one_task: int  # on the median worker
 
     @classmethod
     def of(cls, workers: Collection[Worker]) -> _Size:
@@ -36,7 +39,8 @@ class _Size(NamedTuple):
             for name, amount in worker.resources.items():
                 resources[name] += amount / count
         room = sum(each.health.room or each.memory_limit for each in workers)
-        return cls(sum(each.all_slots for each in workers) / count, room / count, resources)
+        slots, most = sum(each.all_slots for each in workers), median_low(map(room_of, workers))
+        return cls(slots / count, room / count, resources, most)
 
     def slots_for(self, task: Task) -> float:
         """How many come with the resources that it needs. None would help if no worker has them."""
@@ -104,7 +108,10 @@ class Demand:
                 idled[first.group.session.principal] += count * (each - 1)
         work = defaultdict[User, float](float)
         for job in jobs:
-            seconds = sum(group.active * self._seconds(group) for group in job.groups.values())
+            fitting = (
+                each for each in job.groups.values() if each.needs.whole <= size.for_one_task
+            )
+            seconds = sum(group.active * self._seconds(group) for group in fitting)
             work[job.session.principal] += seconds / TARGET_SECONDS
         slots = sum(
             min(work[user], tasks, user.max_slots or inf) * (1 + idled[user] / tasks)

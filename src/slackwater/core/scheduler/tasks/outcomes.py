@@ -10,7 +10,7 @@ from struct import Struct
 from slackwater.config.limits import MOST_CRASHES
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.manager import Manager
-from slackwater.core.scheduler.placement import Assignment
+from slackwater.core.scheduler.placement import Assignment, rooms
 from slackwater.core.scheduler.placement.constraints import candidates, eligible
 from slackwater.core.scheduler.tasks.capacity import Capacity
 from slackwater.core.scheduler.tasks.draws import Draws
@@ -227,12 +227,16 @@ class Outcomes:
         group.learn(cluster.speeds.timed(worker, group, done.seconds), done.size)
         if done.scratch or group.needs.most:
             group.needs.learn(done.scratch, done.seconds)
+        if group.needs.whole and group.needs.whole > rooms.room_of(worker) >= done.scratch:
+            group.needs.whole = 0
         if done.writes_inputs:
             group.writes_inputs = True
         report.runs += 1
         report.seconds += done.seconds
         report.tasks += steps
         totals.tasks_finished += steps
+        if done.paged or done.cut:
+            rooms.note_detours(cluster, task, worker, done)
         if done.restarts:
             report.restarts += done.restarts
             totals.tasks_restarted += done.restarts
@@ -254,6 +258,11 @@ class Outcomes:
             self._keeping.erred(task, erred)
             if erred.failure.cause is Cause.LOST:
                 self._second_runs.stopped(task, erred.failure)
+            if erred.outgrown:
+                rooms.move(self._cluster, task, worker, erred.outgrown)
+                if task.is_once:  # it has not begun
+                    self._states.once.clear(task)
+                return self._lifecycle.requeue(task)
             self._blame(task, worker, erred.failure, erred.had_effect)
 
     def _blame(self, task: Task, worker: Worker, failure: Failure, is_final: bool = False) -> None:

@@ -8,6 +8,7 @@ from slackwater.config.limits import KIB, MIB
 from slackwater.core.scheduler.placement import tuning
 from slackwater.core.scheduler.placement.following import follower
 from slackwater.core.scheduler.placement.pacing import last_use
+from slackwater.core.scheduler.placement.rooms import room_elsewhere
 from slackwater.core.scheduler.tasks.traces import fence_of
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Begun
@@ -89,6 +90,7 @@ def run_of(
         group.needs.most,
         int(1000 * cluster.linger) if lingers else 0,
         group.needs.longest,
+        room_elsewhere(cluster, task) if cluster.moves or options else cluster.most_room,
         *(_particulars(task, cluster) if is_unusual else ()),
     )
 

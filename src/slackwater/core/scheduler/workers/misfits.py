@@ -8,6 +8,7 @@ from itertools import islice
 
 from slackwater.core.scheduler.base.tuning import MOST_DOUBLINGS, SHUN_SECONDS
 from slackwater.core.scheduler.placement.constraints import avoids, eligible, tied_to
+from slackwater.core.scheduler.placement.rooms import survey_rooms
 from slackwater.core.scheduler.workers.membership import Membership
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import FORGOTTEN, Group, Task, Worker
@@ -80,6 +81,7 @@ class Misfits:
             tries.steered = self._cluster.steered[task.key] = others
 
     def tick(self) -> None:
+        survey_rooms(self._cluster)
         for task, tries in list(self._tries.items()):
             # A task that is forgotten keeps its marks, so even a brief result counts.
             if task.made and not (task.active or task.failure):

@@ -2,10 +2,37 @@
 
 from __future__ import annotations
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from slackwater.core.worker.ledger import Ledger
-from slackwater.protocol.memory import Holding, NeedMemory
+from slackwater.protocol.memory import Detour, Holding, NeedMemory, Paged, Window
+
+
+@dataclass(slots=True)
+class Pager:
+    """Of a process whose memory is paged: see paging.py."""
+
+    window: Window
+    began: float
+    latest: Paged = field(default_factory=Paged)
+    most_on_disk: int = 0
+    judged: Paged = field(default_factory=Paged)  # `latest`, as its present trial began
+    judged_at: float = field(init=False)
+    thrashed: float = 0.0  # seconds, in its latest trials
+
+    def __post_init__(self) -> None:
+        self.judged_at = self.began
+
+    def cost(self, now: float) -> Detour | None:
+        """The time is all in which it has not been computing."""
+        latest = self.latest
+        seconds = max(now - self.began - latest.worked, 0.0)
+        return Detour(latest.written, seconds) if latest.written else None
+
+    @property
+    def size(self) -> int:
+        """Of its memory, at the least."""
+        return max(self.most_on_disk, self.window.size)
 
 
 @dataclass(slots=True, eq=False, kw_only=True)
@@ -31,6 +58,7 @@ class Account:
     stuck_since: float | None = None  # as the first in line, for tasks to end, with no grant
     in_vain_since: float = float("-inf")  # the start of its last wait that ran out
     denied: bool = False  # it has been told that there is no more
+    pager: Pager | None = None
     recounting: bool = False  # a Recount is on its way
     counted_at: float = float("-inf")  # unless it has been granted more since
 

@@ -10,6 +10,7 @@
 #include <linux/futex.h>
 #include <malloc.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
@@ -45,6 +46,7 @@ static int64_t replaced;  /* and how much of that it has since left to its forks
 static int64_t doubt, faults, surveyed_faults, surveyed_at, survey_took, forked_at;
 static int64_t held_for_forks; /* shared memory that only this process is charged for */
 static int64_t for_worker;
+static int64_t cached, least_held; /* of its paged memory, and of all its memory since it paged out */
 static int huge_pages_off;
 
 int64_t now_us(void) {
@@ -126,6 +128,7 @@ static void measure(int64_t allocated) {
     int64_t growth = (statm[1] - statm[2]) * page_size - resident;
     if (growth < 0) losses++;
     resident += growth, present = statm[1] * page_size;
+    if (is_paging && me) cached = paged_in(me, present - resident);
     int64_t filled = MAX(growth - copying, 0);
     if (copying) copying = MAX(copying - MAX(growth, 0), 0);
     /* The heap has holes, so what is allocated there is counted by block, not by address space. */
@@ -150,13 +153,16 @@ static void measure(int64_t allocated) {
 /* Threads that start to fill at one moment are seen too late, so their room is reserved. A task
  * that would not fit with it goes without. */
 int64_t room_for_burst(struct page *tree, int denied) {
-    return tree->in_task && !denied ? tree->burst : 0;
+    return tree->in_task && !denied && !tree->window ? tree->burst : 0;
 }
+
+/* Whether it pages, and has next to no memory that only the guard sees grow. */
+int pages_all(struct page *tree) { return tree->window && tree->foreign + tree->shared + tree->correction < MIB; }
 
 /* The guard's margin. A wide tree's is wider, but never keeps it from fitting: it narrows as soon as
  * the tree is denied, since the worker may judge it before the guard looks again. */
 int64_t guards_margin(struct page *tree, int denied) {
-    int64_t margin = tree->surge;
+    int64_t margin = pages_all(tree) ? 0 : tree->surge;
     return denied ? MIN(margin, tree->largest / 32) : margin;
 }
 
@@ -181,7 +187,7 @@ static int64_t total(void) { return slackwater_total(page, page->denied); }
 
 /* A limit beyond the cap is no limit: the worker has gone, or has done with this tree. */
 static int lacks_clearance(void) {
-    return page->in_task && page->exposed > page->cleared && page->limit <= page->largest;
+    return page->in_task && page->exposed > page->cleared && page->limit <= page->largest && !page->window;
 }
 
 static int is_over(void) { return total() > page->limit || lacks_clearance(); }
@@ -190,12 +196,12 @@ static int is_over(void) { return total() > page->limit || lacks_clearance(); }
 static int is_sampled(void) { return pending > page->largest / 32; }
 
 static void publish(int64_t next) {
-    int64_t sure = resident + held_for_forks - inherited + replaced + issued + surge;
-    sure += next + copying + for_worker;
-    int64_t unsure = MAX(pending - next, 0);
+    int64_t sure = resident + cached + held_for_forks - inherited + replaced + issued;
+    sure += next + for_worker + (page->window ? 0 : surge + copying);
+    int64_t unsure = page->window ? 0 : MAX(pending - next, 0);
     me->turn |= 1;
     me->resident = resident;
-    me->touched = resident + held_for_forks - inherited;
+    me->touched = resident + cached + held_for_forks - inherited;
     me->lent = lent - replaced;
     me->covered = MIN(lent, resident + replaced);
     me->faults = faults;
@@ -219,7 +225,7 @@ static int join(void) {
 }
 
 static void leave(void) {
-    if (me) me->pid = me->wanted = me->least = me->touched = me->resident = me->covered = 0;
+    if (me) me->pid = me->wanted = me->least = me->touched = me->resident = me->covered = me->on_disk = 0;
     me = NULL;
 }
 
@@ -240,11 +246,33 @@ static void await_answer(void) {
     page->waited += now_us() - began;
 }
 
-/* Whether there is room for `next` bytes on top of what this process holds. */
-static int has_room(int64_t allocated, int64_t next) {
+/* The reserve is for what its threads can take before their next ticks. */
+static void keep_to_window(int64_t next) {
+    int64_t excess = total() + MIN(cores * page->reserve, page->window / 2) - page->window;
+    least_held = MIN(least_held, resident + cached);
+    int is_due = excess > 0 && resident + cached > least_held + page->window / 32;
+    if (!is_due && !(is_paging && has_new_granule())) return;
+    int has_moved = page_out(me, cached - excess - page->window / 8); /* `cached` may be too high */
+    measure(0);
+    if (has_moved) least_held = resident + cached;
+    publish(next);
+}
+
+/* For a thread that must not wait. */
+void page_if_due(void) {
+    if (!me || pthread_mutex_trylock(&lock)) return;
+    measure(0), publish(0), keep_to_window(0);
+    pthread_mutex_unlock(&lock);
+}
+
+/* Whether there is room for what is about to be used, on top of what this process holds. */
+static int has_room(int64_t allocated, int64_t coming) {
+    int64_t next = page->window ? coming : MAX(allocated, coming);
     leave_trace();
     measure(allocated);
     publish(next);
+    if (page->window) keep_to_window(next);
+    else if (cached > MOST_CREDIT && is_over()) page_out(me, INT64_MAX), measure(0), publish(next);
     int64_t age = measured_at - surveyed_at, unseen = (faults - surveyed_faults) * page_size;
     int is_needed = doubt > 2 * MOST_CREDIT && is_over() && (page->denied || age > 4 * survey_took);
     if (is_needed || (inherited + doubt && MAX(unseen, doubt) > 2 * MOST_CREDIT && is_survey_due())) {
@@ -273,7 +301,7 @@ static void set_tidying(int is_tidying) {
 static void await_room(int64_t allocated, int64_t coming) {
     int saved = errno, may_trim = allocated > 0; /* a tick may have interrupted malloc */
     if (may_trim) set_tidying(1);
-    while (join() && !has_room(allocated, MAX(allocated, coming))) {
+    while (join() && !has_room(allocated, coming)) {
         set_tidying(may_trim); /* a thread that can't trim may be holding up one that can */
         if (page->denied && may_trim) {
             pthread_mutex_unlock(&lock); /* a thread that holds malloc's lock may want ours */
@@ -283,7 +311,7 @@ static void await_room(int64_t allocated, int64_t coming) {
     }
     if (allocated > 0) set_tidying(0);
     /* Untouched memory is now only sampled, and huge pages would fill it five times as fast. */
-    if ((page->denied && is_sampled()) != huge_pages_off)
+    if ((page->denied && is_sampled() && !page->window) != huge_pages_off)
         prctl(PR_SET_THP_DISABLE, (long)(huge_pages_off ^= 1), 0L, 0L, 0L);
     pthread_mutex_unlock(&lock);
     errno = saved;
@@ -318,6 +346,8 @@ void on_tick(int number) {
 void on_faults(int64_t size) {
     if (!page || inside || ((faulted += size) <= issued && !is_over())) return;
     inside = 1;
+    /* Whoever has the lock may need to park this thread. */
+    syscall(SYS_rt_sigprocmask, SIG_UNBLOCK, &(uint64_t){1ULL << (UNBLOCKABLE - 1)}, NULL, sizeof(uint64_t));
     pthread_mutex_lock(&lock);
     if (faulted > issued || is_over()) await_room(0, 0);
     else pthread_mutex_unlock(&lock);
@@ -328,6 +358,7 @@ void on_faults(int64_t size) {
 EXPORT void slackwater_rest(int task_has_ended) {
     inside = 1;
     pthread_mutex_lock(&lock);
+    if (task_has_ended && page->window && page_out(me, 0)) leave_trace(); /* what it has left */
     if (take_trace(TO_MEASURE) || !task_has_ended || !page->in_task) measure(0);
     /* Outside a task it has shrunk or forked, and has the time to check even a small doubt. */
     int has_time = !page->in_task && written_off > MIB + resident / 64;
@@ -345,7 +376,7 @@ EXPORT int slackwater_begin_storing(void) {
     return !page->denied;
 }
 
-EXPORT int64_t slackwater_pending(void) { return page->denied ? 0 : pending; }
+EXPORT int64_t slackwater_pending(void) { return page->denied || page->window ? 0 : pending; }
 
 EXPORT void slackwater_hold(int64_t size) { held_for_forks += size; }
 
@@ -356,7 +387,7 @@ EXPORT void slackwater_lend_worker(int64_t size) {
 }
 
 static void begin(void) {
-    credit = issued = arriving = copying = held_for_forks = for_worker = 0;
+    credit = issued = arriving = copying = held_for_forks = for_worker = cached = least_held = 0;
     inherited = written_off = lent = replaced = doubt = faults = surveyed_faults = 0;
     measure(0);
     pending = surge = 0;
@@ -366,6 +397,10 @@ static void before_fork(void) {
     struct rusage usage;
     if (is_root && page->free_heap > MIB) malloc_trim(0); /* or both would copy it on reuse */
     settle(0, 0);
+    int was_inside = inside;
+    inside = 1, pthread_mutex_lock(&lock);
+    freeze_for_fork(me);
+    pthread_mutex_unlock(&lock), inside = was_inside;
     getrusage(RUSAGE_SELF, &usage);
     faults = usage.ru_minflt;
     lent = resident + replaced;
@@ -376,14 +411,14 @@ static void before_fork(void) {
     me->covered = lent;
 }
 
-static void share_heap(void) { losses++; }
+static void after_fork_in_parent(void) { end_fork(0), losses++; }
 
 static void after_fork(void) {
-    share_heap();
+    end_fork(1), losses++;
     lock = (pthread_mutex_t)PTHREAD_MUTEX_INITIALIZER;
     me = NULL;
     is_root = 0;
-    threads = 1;
+    threads = cores = 1;
     if (!page) return;
     begin();
     inherited = resident;
@@ -407,7 +442,7 @@ EXPORT struct page *slackwater_attach(const char *path, int as_root) {
     page = (struct page *)next, is_root = as_root, page_size = getpagesize();
     if (old && (old->shared + old->correction || old->paid_for[2].size)) disown_shared_memory();
     if (old) munmap(old, sizeof *page);
-    else begin(), start_ticking(), pthread_atfork(before_fork, share_heap, after_fork);
+    else begin(), start_ticking(), pthread_atfork(before_fork, after_fork_in_parent, after_fork);
     start_obeying();
     if (as_root) stop_counting(), start_counting(); /* with a root's step */
     if (as_root) untie_group(), mark_family(page), start_trimmer(), measure(0), pending = 0;

@@ -7,6 +7,7 @@
  */
 #include "gate.h"
 
+#include <errno.h>
 #include <fcntl.h>
 #include <linux/perf_event.h>
 #include <pthread.h>
@@ -14,7 +15,6 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
-#define FAULTED 33 /* glibc's SIGSETXID, which libc lets nobody block, wait for or take over */
 #define REMOVE_ON_EXEC ((uint64_t)1 << 36) /* a flag of Linux 5.13, which older headers lack */
 #define FULL_STEPS 32 /* threads that have one. The steps of all later ones add up to as much. */
 #define LEAST_STEP (16 << 10)
@@ -27,7 +27,11 @@ static PER_THREAD long counter; /* its map, which keeps it open with no descript
 static PER_THREAD int64_t step;
 
 static void on_signal(int number, siginfo_t *cause, void *context) {
-    if (cause->si_code != POLL_IN) {
+    if (cause->si_code == SI_QUEUE) {
+        int saved = pthread_self() ? errno : 0;
+        park();
+        if (pthread_self()) tick_by_the_clock(), errno = saved;
+    } else if (cause->si_code != POLL_IN) {
         if (glibcs) glibcs(number, cause, context);
     } else if (pthread_self()) on_faults(step); /* Go without cgo replaces the thread's storage */
 }
@@ -35,13 +39,13 @@ static void on_signal(int number, siginfo_t *cause, void *context) {
 /* glibc sets its own handler as the first thread is made. The tick's action lends its restorer. */
 int take_fault_signal(void) {
     struct kernel_action action;
-    syscall(SYS_rt_sigaction, FAULTED, NULL, &action, sizeof action.mask);
+    syscall(SYS_rt_sigaction, UNBLOCKABLE, NULL, &action, sizeof action.mask);
     if (action.handler == on_signal) return 1;
     if (action.flags & SA_SIGINFO) glibcs = action.handler;
     else syscall(SYS_rt_sigaction, TICK, NULL, &action, sizeof action.mask);
     action.handler = on_signal, action.flags |= SA_SIGINFO | SA_RESTART | SA_ONSTACK;
     action.mask = 1 << (TICK - 1);
-    return !syscall(SYS_rt_sigaction, FAULTED, &action, NULL, sizeof action.mask);
+    return !syscall(SYS_rt_sigaction, UNBLOCKABLE, &action, NULL, sizeof action.mask);
 }
 
 /* The steps of all threads fit in the slack, which is 8 MiB or 1/64 of the cap. A signal costs as
@@ -64,7 +68,7 @@ void start_counting(void) {
     int file = syscall(SYS_perf_event_open, &faults, 0, -1, -1, PERF_FLAG_FD_CLOEXEC);
     if (file < 0) return;
     struct f_owner_ex owner = {F_OWNER_TID, syscall(SYS_gettid)};
-    fcntl(file, F_SETOWN_EX, &owner), fcntl(file, F_SETSIG, FAULTED), fcntl(file, F_SETFL, O_ASYNC);
+    fcntl(file, F_SETOWN_EX, &owner), fcntl(file, F_SETSIG, UNBLOCKABLE), fcntl(file, F_SETFL, O_ASYNC);
     counter = syscall(SYS_mmap, 0L, unit, PROT_READ, MAP_SHARED, file, 0L);
     syscall(SYS_close, file);
 }

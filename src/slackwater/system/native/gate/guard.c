@@ -54,7 +54,7 @@ struct tree {
     int64_t ran, queued, crowding; /* the last is how many times slower it runs for queueing */
     int64_t waited_under;          /* its limit, if it was waiting for more at the last look */
     int64_t held_at;               /* its last look, while it is stopped for the lease */
-    int answers, was_running;
+    int answers, was_running, was_paging, stays_over; /* the last: since it was let go on to page out */
 };
 
 static struct tree *trees;
@@ -113,17 +113,24 @@ static void stop_threads(int pid) {
     if (threads) closedir(threads);
 }
 
+/* None of a task's code runs meanwhile. */
+static int is_making_room(struct page *page, int pid) {
+    struct member *member = member_of(page, pid);
+    return member && member->paging_out;
+}
+
 /* Parents stop first and go on last, so that none sees its child stop. */
 static void halt(struct tree *tree, int number) {
     struct relatives *halted = &tree->halted;
     tree->page->stopped = 1;
-    stop_threads(tree->page->root); /* at once, as listing their children takes a millisecond */
+    /* At once, as listing their children takes a millisecond. */
+    if (!is_making_room(tree->page, tree->page->root)) stop_threads(tree->page->root);
     list_family(tree->page->root, &tree->family);
     for (int i = 0; i < tree->family.living.count; i++) {
         int pid = tree->family.living.all[i].pid, at = 0;
         while (at < halted->count && halted->all[at].pid != pid) at++;
         if (at == halted->count) add_relative(halted, (struct relative){pid});
-        kill(pid, number);
+        if (number == SIGKILL || !is_making_room(tree->page, pid)) kill(pid, number);
     }
 }
 
@@ -216,8 +223,12 @@ static int look(struct tree *tree, int64_t now) {
 
     /* The margin is lent to a process that is asked to give its free heap back, but not the burst's. */
     int64_t ahead = (page->untidy ? 0 : page->surge) + room_for_burst(page, page->denied);
-    int is_over = holding.held + ahead > page->limit;
-    if (page->stopped && !is_over) resume(tree);
+    int is_over = holding.held + (pages_all(page) ? 0 : ahead) > page->limit;
+    /* One that pages can make room only while it runs. So it is stopped just to see whether it can be. */
+    int may_page_out = page->window && (pages_all(page) ? !is_running && unannounced < LEAST_GROWTH : !tree->was_paging);
+    tree->was_paging = page->window > 0;
+    tree->stays_over = is_over && (tree->stays_over || (page->stopped && may_page_out));
+    if (page->stopped && (!is_over || may_page_out)) resume(tree);
     else if (is_over && unannounced >= LEAST_GROWTH) {
         int is_unstoppable =
             page->stopped && holding.held > MAX(page->limit, tree->halted_at + LAST_GROWTH);
@@ -228,7 +239,7 @@ static int look(struct tree *tree, int64_t now) {
             page->outgrew = holding.held;
         int was_stopped = page->stopped;
         halt(tree, page->outgrew ? SIGKILL : SIGSTOP);
-        if (!was_stopped)
+        if (!was_stopped && !tree->stays_over)
             survey(tree, now, 1), tree->halted_at = holding_of(page).held, tree->halted_cpu = cpu;
         tree->rang_at = 0;
     }

@@ -129,17 +129,20 @@ static void give_arena(void *unused, char *arena, size_t size) {
 EXPORT void *slackwater_arenas[] = {NULL, take_arena, give_arena}; /* a PyObjectArenaAllocator */
 
 static void *keep_trimming(void *unused) {
+    const struct timespec tick = {0, 1e6};
     inside = 1;
     for (;;) {
         int32_t trims = page->trims;
         if (page->untidy) malloc_trim(0), page->untidy = 0;
-        syscall(SYS_futex, &page->trims, FUTEX_WAIT, trims, follow_lease());
+        const struct timespec *rest = follow_lease();
+        if (page->window) page_if_due(), rest = &tick;
+        syscall(SYS_futex, &page->trims, FUTEX_WAIT, trims, rest);
     }
     return unused;
 }
 
 /* Starts a thread that gives free heap back when the worker asks, whatever the task is doing.
- * It also keeps the timers of lease.c up to date. */
+ * It also keeps the timers of lease.c up to date, and pages out a task that sleeps or has no ticks. */
 void start_trimmer(void) {
     pthread_t thread;
     sigset_t all, old;

@@ -23,7 +23,7 @@ struct extent {
     struct file file;
     int64_t start, end;
 }; /* `start` is -1 for an open file's pages */
-struct history { int64_t has_executed, faults; };
+struct history { int64_t has_executed, faults, major_faults; };
 struct extents { struct extent *all; size_t count; };
 
 static int starts_with(const char *text, const char *start) {
@@ -52,13 +52,13 @@ struct sizes sizes_of(int pid) {
 
 static struct history history_of(int pid) {
     char path[32];
-    int64_t fields[7];
+    int64_t fields[9];
     sprintf(path, "/proc/%d/stat", pid);
-    if (!read_numbers(path, fields, 7)) return (struct history){0};
-    return (struct history){!(fields[5] & PF_FORKNOEXEC), fields[6]};
+    if (!read_numbers(path, fields, 9)) return (struct history){0};
+    return (struct history){!(fields[5] & PF_FORKNOEXEC), fields[6], fields[8]};
 }
 
-static struct member *member_of(struct page *tree, int pid) {
+struct member *member_of(struct page *tree, int pid) {
     for (int i = 0; i < tree->count; i++)
         if (tree->members[i].pid == pid) return &tree->members[i];
     return NULL;
@@ -72,8 +72,8 @@ static int64_t survey_member(struct page *tree, struct member *member) {
     struct sizes now = sizes_of(pid);
     if (!now.anonymous && atomic_compare_exchange_strong(&member->pid, &pid, -1))
         member->pid = member->wanted = member->least = member->touched = member->resident =
-            member->freed = 0;
-    if (!now.anonymous || turn % 2 || !reported) return now.mapped;
+            member->freed = member->granule = member->on_disk = member->paging_out = 0;
+    if (!now.anonymous || turn % 2 || !reported || member->paging_out) return now.mapped;
     int64_t freed = reported - now.anonymous, shares = MAX(reported - touched, 0) + member->lent;
     if (freed > 0) freed = MIN(MAX(freed - member->lent, 0), touched);
     if (shares) {
@@ -86,6 +86,10 @@ static int64_t survey_member(struct page *tree, struct member *member) {
         if (reported > touched && history.has_executed && pid != tree->root)
             freed = touched - now.anonymous;
     }
+    /* Either figure alone may be too high for what it has paged in. */
+    int64_t mapped = now.present - now.anonymous - (member->present - reported);
+    if (member->granule && mapped > 0)
+        freed -= MAX(MIN(mapped, (history_of(pid).major_faults - member->major_faults) * member->granule), 0);
     if (turn == member->turn) {
         member->freed = freed;
         member->freed_in = turn;

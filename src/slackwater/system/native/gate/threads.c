@@ -21,15 +21,18 @@ static const char *const FORKABLE[] = {"libpython", "blas", "libgomp", "libomp",
                                        "libarrow.", "libstdc++"};
 
 PER_THREAD int timer;
+static PER_THREAD clockid_t ticks_by; /* CLOCK_REALTIME, which is 0, if it has no timer */
 static pthread_key_t ending;
+cell cores = 1;
 
 /* Each that has a core may fill for the guard's shortest look, and for two ticks if the guard is
  * late. The slack is 1/64 of the cap. */
 static void count_threads(int change) {
-    cpu_set_t cores;
-    int64_t busy = (threads += change) - IDLE_THREADS;
+    cpu_set_t allowed;
+    int64_t most = sched_getaffinity(0, sizeof allowed, &allowed) ? CPU_SETSIZE : CPU_COUNT(&allowed);
+    int64_t count = threads += change, busy = MIN(count - IDLE_THREADS, most);
+    cores = MIN(count, most);
     if (!is_root) return;
-    if (busy > 0 && !sched_getaffinity(0, sizeof cores, &cores)) busy = MIN(busy, CPU_COUNT(&cores));
     page->burst = MAX(MIN(busy * FILL_A_MS, page->largest / 8) - page->largest / 64, 0);
     page->exposed = MAX(busy * FILL_A_TICK - MAX(page->largest / 64, FILL_A_TICK), 0);
 }
@@ -38,16 +41,27 @@ static void end_thread(void *unused) {
     count_threads(-1);
     remove_alarm();
     stop_counting();
+    ticks_by = 0;
     syscall(SYS_timer_delete, timer);
 }
 
-static void start_timer(void) {
+static void make_timer(void) {
     struct sigevent event = {.sigev_notify = SIGEV_THREAD_ID, .sigev_signo = TICK};
     struct itimerspec often = {{0, 1e6}, {0, 1e6}}; /* the kernel looks at each of its own ticks */
-    sigset_t tick;
     event._sigev_un._tid = syscall(SYS_gettid);
-    if (syscall(SYS_timer_create, CLOCK_THREAD_CPUTIME_ID, &event, &timer)) timer = -1;
+    ticks_by = is_paging ? CLOCK_MONOTONIC : CLOCK_THREAD_CPUTIME_ID;
+    if (syscall(SYS_timer_create, ticks_by, &event, &timer)) timer = -1;
     syscall(SYS_timer_settime, timer, 0, &often, NULL);
+}
+
+/* A thread that reads its pages back from the disk uses next to no CPU time. */
+void tick_by_the_clock(void) {
+    if (is_paging && ticks_by == CLOCK_THREAD_CPUTIME_ID) syscall(SYS_timer_delete, timer), make_timer();
+}
+
+static void start_timer(void) {
+    sigset_t tick;
+    make_timer();
     sigemptyset(&tick), sigaddset(&tick, TICK), pthread_sigmask(SIG_UNBLOCK, &tick, NULL);
     start_counting();
 }

@@ -2,14 +2,18 @@
  *
  * A block is allocated first and settled afterwards, while it is still untouched.
  */
+#undef _FORTIFY_SOURCE /* which would define some of these inline */
 #include "fence.h"
 
 #include <errno.h>
 #include <fcntl.h>
 #include <malloc.h>
 #include <sched.h>
+#include <signal.h>
+#include <stdarg.h>
 #include <stdio_ext.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
@@ -36,7 +40,7 @@ __attribute__((constructor(101))) static void resolve_all(void) {
 
 /* A child is not refused, as the task could take its failure for an answer. Its task is ended. */
 static int is_refused(size_t size) {
-    if (!is_root || size <= (size_t)page->largest) return 0;
+    if (!is_root || size <= (size_t)(page->largest + page->pageable)) return 0;
     page->refused = 1;
     errno = ENOMEM;
     return 1;
@@ -77,11 +81,49 @@ EXPORT void *calloc(size_t count, size_t each) {
     ALLOCATE(size, NEXT(calloc)(count, each), NULL, outcome);
 }
 
+/* A map of the paging file would grow into its neighbour's part. So nothing is paged out between the
+ * look at `is_paging` and the call. */
+#define UNLESS_PAGING(call, instead) ({ \
+    uint64_t ours = 1ULL << (UNBLOCKABLE - 1) | 1ULL << (TICK - 1), before; \
+    syscall(SYS_rt_sigprocmask, SIG_BLOCK, &ours, &before, sizeof ours); \
+    int pages = is_paging; \
+    void *outcome = pages ? NULL : call; \
+    syscall(SYS_rt_sigprocmask, SIG_SETMASK, &before, NULL, sizeof ours); \
+    pages ? instead : outcome; })
+
+/* With room to spare, as it may be growing in small steps. */
+static void *copy_block(void *block, size_t old, size_t size) {
+    if (old / 2 <= size && size <= old) return block;
+    void *copy = NEXT(malloc)(size > old ? MAX(size, old + old / 2) : size);
+    if (copy) memcpy(copy, block, MIN(old, size)), free(block);
+    return copy;
+}
+
 static void *move(void *block, size_t size) {
     void *end = __curbrk;
+    size_t old = size && block >= end ? malloc_usable_size(block) : 0;
+    int may_be_map = old && ((uintptr_t)block + old) % 4096 == 0;
+    if (may_be_map) return UNLESS_PAGING(NEXT(realloc)(block, size), copy_block(block, old, size));
     block = NEXT(realloc)(block, size);
     if (__curbrk < end) losses++;
     return block;
+}
+
+static void *copy_map(void *start, size_t old, size_t size, int flags, void *to) {
+    if ((size <= old && flags <= MREMAP_MAYMOVE) || !is_pageable(start, old))
+        return NEXT(mremap)(start, old, size, flags, to);
+    if (flags != MREMAP_MAYMOVE) return errno = ENOMEM, MAP_FAILED;
+    void *copy = mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (copy != MAP_FAILED) memcpy(copy, start, old), munmap(start, old);
+    return copy;
+}
+
+EXPORT void *mremap(void *start, size_t old, size_t size, int flags, ...) {
+    va_list more;
+    va_start(more, flags);
+    void *to = flags > MREMAP_MAYMOVE ? va_arg(more, void *) : NULL;
+    va_end(more);
+    return UNLESS_PAGING(NEXT(mremap)(start, old, size, flags, to), copy_map(start, old, size, flags, to));
 }
 
 static void *resize(void *block, size_t size) {
@@ -119,7 +161,12 @@ static int has_slack_for_huge_pages(void) {
 EXPORT int madvise(void *at, size_t size, int advice) {
     int is_paid_for = (char *)at >= latest.start && (char *)at < latest.start + latest.size;
     if (advice == MADV_HUGEPAGE && !is_paid_for && !has_slack_for_huge_pages()) return 0;
+    /* What a fault brings back of paged memory is for paging.c to say. */
+    int is_hint = advice <= MADV_WILLNEED || advice == MADV_HUGEPAGE || advice == MADV_NOHUGEPAGE;
+    if (is_paging && is_hint && is_paged(at, size)) return 0;
+    if (is_paging && advice == MADV_FREE) advice = MADV_DONTNEED;
     int error = syscall(SYS_madvise, at, size, advice);
+    if (is_paging && advice == MADV_DONTNEED) forget_paged(at, size);
     if (advice != MADV_HUGEPAGE && is_in_heap(at)) losses++;
     return error;
 }
@@ -128,7 +175,7 @@ EXPORT void *mmap(void *at, size_t size, int protection, int flags, int file, of
     int writable = page && protection & PROT_WRITE, anonymous = flags & MAP_ANONYMOUS;
     int shared = writable && flags & MAP_SHARED && (anonymous || is_in_memory(file));
     int filled = writable && (shared || anonymous) && flags & (MAP_POPULATE | MAP_LOCKED);
-    if ((shared || filled) && is_refused(size)) return MAP_FAILED;
+    if ((shared || filled) && is_refused(size + page->pageable)) return MAP_FAILED;
     if (filled) settle(0, size);
     void *block = (void *)syscall(SYS_mmap, at, size, protection, flags, file, offset);
     int is_reserve = block != MAP_FAILED && anonymous && (int64_t)size > LEAST_RESERVE;
@@ -159,12 +206,18 @@ EXPORT ssize_t read(int file, void *data, size_t size) {
 }
 EXPORT ssize_t pread(int file, void *data, size_t size, off_t at) {
     touch_for_read(file, data, size, at);
-    return NEXT(pread)(file, data, size, at);
+    IN_PIECES(8 * MIB, 1, NEXT(pread)(file, data + done, part, at + done));
+}
+static ssize_t get(void *data, size_t size, FILE *stream) {
+    IN_PIECES(8 * MIB, 1, NEXT(fread)(data + done, 1, part, stream));
+}
+EXPORT size_t fread(void *data, size_t each, size_t count, FILE *stream) {
+    return each ? get(data, each * count, stream) / each : 0;
 }
 EXPORT ssize_t write(int file, const void *data, size_t size) {
     if (fence_bytes(file, data, size, -1)) return size;
     note_writing(file);
-    IN_PIECES(MIB, is_in_memory(file), NEXT(write)(file, data + done, part));
+    IN_PIECES(MIB, is_paging || is_in_memory(file), NEXT(write)(file, data + done, part));
 }
 static ssize_t noting_error(ssize_t written) {
     if (written < 0 && errno != EINTR && page) page->write_error = errno;
@@ -172,10 +225,41 @@ static ssize_t noting_error(ssize_t written) {
 }
 EXPORT ssize_t pwrite(int file, const void *data, size_t size, off_t at) {
     if (fence_bytes(file, data, size, at)) return size;
-    IN_PIECES(MIB, is_in_memory(file), noting_error(NEXT(pwrite)(file, data + done, part, at + done)));
+    IN_PIECES(MIB, is_paging || is_in_memory(file), noting_error(NEXT(pwrite)(file, data + done, part, at + done)));
 }
+
+int is_long(const struct iovec *pieces, int count) {
+    size_t size = 0;
+    while (count > 0 && count <= UIO_MAXIOV) size += pieces[--count].iov_len;
+    return size > 8 * MIB;
+}
+
+/* In place of a long call on many pieces. `at` is -1 for the file's own position. */
+ssize_t one_by_one(int file, const struct iovec *pieces, int count, off_t at, int writes) {
+    ssize_t done = 0;
+    for (const struct iovec *each = pieces; each < pieces + count; each++) {
+        void *data = each->iov_base;
+        size_t size = each->iov_len;
+        ssize_t more = writes ? at < 0 ? write(file, data, size) : pwrite(file, data, size, at + done)
+                              : at < 0 ? read(file, data, size) : pread(file, data, size, at + done);
+        if ((size_t)more != size) return more < 0 ? done ?: more : done + more;
+        done += more;
+    }
+    return done;
+}
+EXPORT ssize_t readv(int file, const struct iovec *pieces, int count) {
+    return is_long(pieces, count) ? one_by_one(file, pieces, count, -1, 0) : NEXT(readv)(file, pieces, count);
+}
+EXPORT ssize_t preadv(int file, const struct iovec *pieces, int count, off_t at) {
+    return is_long(pieces, count) ? one_by_one(file, pieces, count, at, 0) : NEXT(preadv)(file, pieces, count, at);
+}
+EXPORT ssize_t preadv2(int file, const struct iovec *pieces, int count, off_t at, int flags) {
+    if (!flags && is_long(pieces, count)) return one_by_one(file, pieces, count, at, 0);
+    return NEXT(preadv2)(file, pieces, count, at, flags);
+}
+
 static ssize_t put(const void *data, size_t size, FILE *stream) {
-    IN_PIECES(MIB, is_in_memory(fileno(stream)), NEXT(fwrite)(data + done, 1, part, stream));
+    IN_PIECES(MIB, is_paging || is_in_memory(fileno(stream)), NEXT(fwrite)(data + done, 1, part, stream));
 }
 EXPORT size_t fwrite(const void *data, size_t each, size_t count, FILE *stream) {
     if (is_second_run() && !__fpending(stream)) fence(fileno(stream), WRITE, ftello(stream));
@@ -194,6 +278,8 @@ EXPORT int posix_fallocate(int file, off_t at, off_t size) {
     return error ? error : NEXT(posix_fallocate)(file, at, size);
 }
 EXPORT extern __typeof__(sendfile) sendfile64 __attribute__((alias("sendfile")));
+EXPORT extern __typeof__(preadv) preadv64 __attribute__((alias("preadv")));
+EXPORT extern __typeof__(preadv2) preadv64v2 __attribute__((alias("preadv2")));
 EXPORT extern __typeof__(pread) pread64 __attribute__((alias("pread")));
 EXPORT extern __typeof__(pwrite) pwrite64 __attribute__((alias("pwrite")));
 EXPORT extern __typeof__(posix_fallocate) posix_fallocate64

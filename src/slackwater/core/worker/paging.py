@@ -1,0 +1,159 @@
+"""Pages a running task's own memory to disk, when it can have no more. See journal/paging.md.
+
+Its process keeps within a *window* by itself (system/native/gate/paging.c). What is decided here is
+how large that is, how much a fault brings back, and when to give up.
+"""
+
+from __future__ import annotations
+
+import errno
+
+from slackwater.config.limits import HUGE_PAGE, MIB, PAGE
+from slackwater.core.worker.disk import NO_LIMIT, Disk
+from slackwater.core.worker.processes.accounts import Pager
+from slackwater.core.worker.processes.process import Process, pinned_bytes
+from slackwater.core.worker.reclaiming import RECOUNT_SECONDS, take_back
+from slackwater.core.worker.slots import Slots
+from slackwater.core.worker.store import Store
+from slackwater.protocol.memory import Allow, Paged, Window
+
+LEAST_WINDOW = 32 * MIB
+MOST_CAPS = 32
+KEPT_BACK = 16  # one part in so many of usable memory is for transfers and small tasks
+FILL_A_TICK = 10 * MIB  # by one thread, in the millisecond between two of its looks
+COARSE = HUGE_PAGE if HUGE_PAGE == 2 * MIB else PAGE
+# A task is judged whenever it has paged in this many windows, or for this long.
+TRIAL_WINDOWS, TRIAL_SECONDS = 2, 4.0
+# It thrashes if it computes for less than this for each fault. Reading 2 MiB in order takes 100 µs.
+LEAST_WORK = {COARSE: 30e-6, PAGE: 8e-6}
+THRASHING_SECONDS = 20.0  # with faults of either size. It then fails, once that is half of its time
+
+_OBSTACLES = {
+    errno.ENOSPC: "the spill disk is full",
+    errno.EDQUOT: "the spill disk is full",
+    errno.EBUSY: "one of its threads could not be stopped",
+    errno.EBADF: "it has closed the file that it was paged to",
+    errno.ENODEV: "a device may be using its memory",
+}
+
+
+def most_paged(cap: int, disk: Disk) -> int:
+    """For one task. One that never stops growing must not fill a disk that others may share."""
+    return MOST_CAPS * cap if disk.limit == NO_LIMIT else disk.limit
+
+
+class Paging:
+    def __init__(self, store: Store, slots: Slots) -> None:
+        self._store = store
+        self._ledger = store.ledger
+        self._slots = slots
+        self._pagers: list[Process] = []
+
+    def may_begin(self, slot: Process) -> bool:
+        """Set-up is never paged, as every later process would inherit that."""
+        task, disk = slot.task, self._store.disk
+        if task is None or task.run.sets_up or slot.pager or slot not in self._slots.all:
+            return False
+        if slot.request and slot.request.unpageable > self._ledger.usable * 7 // 8 - LEAST_WINDOW:
+            return False
+        return disk.takes_pages and disk.room > max(slot.held, LEAST_WINDOW)
+
+    def begin(self, slot: Process) -> None:
+        slot.pager = Pager(Window(0, COARSE, FILL_A_TICK), self._store.now)
+        slot.is_spent, slot.request = not slot.is_home, None
+        slot.waiting_since = slot.stuck_since = None
+        self._pagers = [*(each for each in self._pagers if each is not slot), slot]
+        self.advance()
+
+    def end(self, slot: Process) -> None:
+        """Its task has ended. If the process goes on, it asks for memory as any other does."""
+        if slot.pager:
+            self._slots.tell(slot, Window(0, COARSE, 0))
+            self._slots.recount(slot)
+            slot.pager = None
+
+    def advance(self) -> None:
+        """Shares among paged tasks all that others don't need."""
+        if not self._pagers:
+            return
+        self._pagers = [each for each in self._pagers if each.pager and each in self._slots.all]
+        slots = self._slots
+        has_others = slots.queue or any(each.task and not _waits(each) for each in slots.all)
+        running = [e for e in self._pagers if not (_waits(e) and has_others)]
+        share = self._room(running) // max(len(running), 1)
+        for slot in self._pagers:
+            slot.expected = self._ledger.usable if slot in running else LEAST_WINDOW
+            self._resize(slot, max(share * (slot in running), LEAST_WINDOW))
+
+    def _room(self, running: list[Process]) -> int:
+        slots, ledger = self._slots, self._ledger
+        taken = ledger.usable // KEPT_BACK + ledger.heap + pinned_bytes(slots.all)
+        for each in slots.everyone:
+            taken += sum(wanted.size for wanted in each.next_inputs)
+            if each.pager:
+                taken += LEAST_WINDOW * (each not in running)
+            else:  # one that can start again later is left to wait
+                is_tied = each.task and each.task.is_tied
+                taken += each.request.wanted if is_tied and each.request else each.allowance
+        return ledger.usable - taken
+
+    def _resize(self, slot: Process, size: int) -> None:
+        assert slot.pager is not None
+        window, step = slot.pager.window, size // 16
+        if (short := size - slot.allowance) > 0 and not slot.recounting:
+            if (growth := min(short, self._ledger.available)) > step and slot.grow(growth):
+                self._slots.tell(slot, Allow(slot.allowance, slot.denied))
+            elif short > step and not take_back(self._slots, short, slot):
+                self._slots.shrink_idle()
+                self._store.evict(short - self._ledger.available)
+        if abs((size := min(size, slot.allowance)) - window.size) > step or not window.size:
+            slot.pager.window = Window(size, window.granule, window.reserve)
+            self._slots.tell(slot, slot.pager.window)
+        elif slot.allowance > window.size + 2 * step and not slot.request:
+            self._slots.recount(slot, older_than=RECOUNT_SECONDS)
+
+    def note(self, slot: Process, paged: Paged) -> str:
+        """Returns why its task can't go on, if it can't."""
+        pager, disk = slot.pager, self._store.disk
+        assert pager is not None
+        pager.latest, pager.most_on_disk = paged, max(pager.most_on_disk, paged.on_disk)
+        if paged.error:
+            return (
+                _OBSTACLES.get(paged.error) or f"paging failed ({errno.errorcode.get(paged.error)})"
+            )
+        in_all = sum(each.pager.latest.on_disk for each in self._pagers if each.pager)
+        if disk.used + in_all > disk.limit:
+            return "the spill limit is reached"
+        if disk.free_space < min(self._ledger.cap, in_all):  # which results will need
+            return _OBSTACLES[errno.ENOSPC]
+        if paged.on_disk > most_paged(self._ledger.cap, disk):
+            return f"that is over {MOST_CAPS} caps, which is allowed only with a spill limit"
+        return self._judge(slot, pager, paged)
+
+    def _judge(self, slot: Process, pager: Pager, paged: Paged) -> str:
+        """Large faults are many times as quick in order, and small ones waste less out of order.
+
+        Small ones don't show when the order is back, so large ones are tried again each time.
+        """
+        now, window, before = self._store.now, pager.window, pager.judged
+        size, seconds = paged.read - before.read, now - pager.judged_at
+        if size < TRIAL_WINDOWS * window.size and seconds < TRIAL_SECONDS:
+            return ""
+        pager.judged, pager.judged_at = paged, now
+        work, faults = paged.worked - before.worked, size // window.granule
+        thrashes = work < faults * LEAST_WORK[window.granule] and work < seconds / 8
+        if not thrashes:
+            pager.thrashed = 0.0
+        elif not any(e.task for e in self._slots.all if e is not slot):  # or it may yet get more
+            pager.thrashed += seconds
+        granule = PAGE if thrashes and window.granule != PAGE else COARSE
+        if granule != window.granule:
+            pager.window = Window(window.size, granule, window.reserve)
+            self._slots.tell(slot, pager.window)
+        if pager.thrashed < max(THRASHING_SECONDS, (now - slot.started) / 2):
+            return ""
+        return "it uses that memory in no order, and did next to nothing but wait for the disk"
+
+
+def _waits(slot: Process) -> bool:
+    return slot.has_seceded or slot.is_blocked

@@ -1,0 +1,311 @@
+/* Pages this process's own memory, once the worker has given its tree a window.
+ *
+ * Whenever the window is full, all private memory that has been written to is moved to a file, and
+ * that file is mapped in its place. The kernel brings it back, for system calls too, a granule at
+ * a time and never ahead. What it has brought back counts, and is all dropped the next time.
+ *
+ * An address has a fixed place in the file, and /proc/self/maps is the only record of what is there.
+ * This runs in signal handlers, on small stacks, and allocates nothing. See journal/paging.md.
+ */
+#include "gate.h"
+
+#include <errno.h>
+#include <fcntl.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#define NAME "/slackwater-pages-"
+#define UNIT (2 * MIB)          /* is moved whole, if any of it has been written to */
+#define PIECE (16 * MIB)        /* is the most in one write */
+#define ZONE ((int64_t)1 << 36) /* of addresses, which has a stretch of the file */
+#define MOST_ZONES 128
+#define MOST_FROZEN 8
+#define LOWEST_FILE 200 /* clear of the descriptors that scripts choose */
+
+enum kind { OTHER, ANONYMOUS, SHARED, FROZEN }; /* the last two are maps of our files */
+struct map { char *start, *end; int protection; enum kind kind; };
+typedef void visitor(struct map map);
+
+int is_paging;
+static int file = -1, pagemap, error, frozen[MOST_FROZEN], frozen_count, zone_count;
+static int64_t inode, zones[MOST_ZONES], granule;
+static cell forking;
+
+static void check(long outcome) {
+    if (outcome < 0 && !error) error = errno;
+}
+
+static struct map parse(char *line, int is_ours) {
+    struct map map = {(char *)strtoull(line, &line, 16), (char *)strtoull(line + 1, &line, 16)};
+    map.protection = (line[1] == 'r') * PROT_READ | (line[2] == 'w') * PROT_WRITE | (line[3] == 'x') * PROT_EXEC;
+    if (is_ours) map.kind = line[4] == 's' ? SHARED : FROZEN;
+    else if (strstr(line, "p 00000000 00:00 0 ") == line + 4 && !strstr(line, "[stack]")) map.kind = ANONYMOUS;
+    return map;
+}
+
+/* Visits what is mapped between two addresses. */
+static void each_map(char *from, char *to, visitor *visit) {
+    char text[1024], line[96];
+    int maps = syscall(SYS_openat, AT_FDCWD, "/proc/self/maps", O_RDONLY | O_CLOEXEC);
+    long size = 0, length = 0, matched = 0;
+    while (from < to && (size = syscall(SYS_read, maps, text, sizeof text)) > 0)
+        for (char *at = text; at < text + size; at++) {
+            if (length < (long)sizeof line - 1) line[length++] = *at;
+            if (NAME[matched]) matched = *at == NAME[matched] ? matched + 1 : *at == *NAME;
+            if (*at != '\n') continue;
+            line[length] = 0;
+            struct map map = parse(line, !NAME[matched]);
+            map.start = MAX(map.start, from), map.end = MIN(map.end, to), length = matched = 0;
+            from = MAX(map.start, map.end);
+            if (map.start < map.end) visit(map);
+        }
+    check(size);
+    syscall(SYS_close, maps);
+}
+
+static void every_map(visitor *visit) { each_map(NULL, (char *)INTPTR_MAX, visit); }
+
+static int64_t offset_of(char *address) {
+    int64_t zone = (intptr_t)address / ZONE, at = 0;
+    while (at < zone_count && zones[at] != zone) at++;
+    if (at == MOST_ZONES) error = EFBIG;
+    else if (at == zone_count) zones[zone_count++] = zone, check(syscall(SYS_ftruncate, file, zone_count * ZONE));
+    return at * ZONE + (intptr_t)address % ZONE;
+}
+
+/* The kernel would otherwise read ahead as far as it likes. */
+static void advise(struct map map) {
+    check(syscall(SYS_madvise, map.start, map.end - map.start, MADV_RANDOM));
+    syscall(SYS_madvise, map.start, map.end - map.start, granule == UNIT ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
+}
+
+static void map_file(struct map map, int flags) {
+    int64_t offset = offset_of(map.start);
+    check(syscall(SYS_mmap, map.start, map.end - map.start, map.protection, flags | MAP_FIXED, file, offset));
+    advise(map);
+}
+
+static void drop_frozen(void) {
+    for (int i = 0; i < frozen_count; i++) posix_fadvise(frozen[i], 0, 0, POSIX_FADV_DONTNEED);
+}
+
+/* It may hold this library's variables, so none is set between the write and the map. */
+static void move(struct map map) {
+    int64_t size = map.end - map.start, offset = size && !error ? offset_of(map.start) : 0;
+    if (!size || error) return;
+    long written = syscall(SYS_pwrite64, file, map.start, size, offset);
+    if (written != size) return (void)(error = written < 0 ? errno : ENOSPC);
+    map_file(map, MAP_SHARED);
+    check(syscall(SYS_madvise, map.start, size, MADV_DONTFORK)); /* a raw clone must not write to it */
+    if (map.kind == FROZEN) drop_frozen();
+    page->paged_out += size;
+}
+
+static int is_written(char *start, char *end) {
+    static uint64_t entries[UNIT / 4096];
+    uint64_t unit = getpagesize();
+    long size = syscall(SYS_pread64, pagemap, entries, (end - start) / unit * 8, (uintptr_t)start / unit * 8);
+    check(size);
+    for (int i = 0; i < size / 8; i++)
+        if (entries[i] >> 62 && !(entries[i] >> 61 & 1)) return 1; /* present or swapped, and no file's */
+    return 0;
+}
+
+static void move_written(struct map map) {
+    int is_large = map.kind == FROZEN || (map.kind == ANONYMOUS && map.end - map.start >= LARGE);
+    if (!is_large || map.protection != (PROT_READ | PROT_WRITE)) return;
+    /* The kernel first reads a frozen piece, and copies one that a fork shares. */
+    int64_t piece = map.kind == FROZEN || page->count > 1 ? UNIT : PIECE;
+    struct map run = map;
+    for (char *at = run.end = map.start, *next; at < map.end && !error; at = next) {
+        next = MIN(at + UNIT - (uintptr_t)at % UNIT, map.end);
+        int stays = has_frames(at, next);
+        int moves = !stays && ((map.kind == FROZEN && frozen_count == MOST_FROZEN) || is_written(at, next));
+        if (moves) run.end = next;
+        else if (!stays && map.kind == FROZEN && !error) syscall(SYS_madvise, at, next - at, MADV_DONTNEED);
+        if (!moves || (uintptr_t)next % piece == 0) move(run), run.start = run.end = next;
+    }
+    move(run);
+}
+
+static void unmap_pages(struct map map) {
+    if (map.kind == SHARED) check(syscall(SYS_madvise, map.start, map.end - map.start, MADV_DONTNEED));
+    if (map.kind >= SHARED) advise(map);
+}
+
+static char *gap; /* where the stretch that nothing maps begins */
+
+static void end_gap(struct map map) {
+    if (map.kind != SHARED) return;
+    if (gap < map.start)
+        syscall(SYS_fallocate, file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset_of(gap), map.start - gap);
+    gap = map.end;
+}
+
+/* What has been freed need not be written, or kept. */
+static void punch_gaps(void) {
+    for (int i = 0; i < zone_count && !error; i++) {
+        char *end = (gap = (char *)(zones[i] * ZONE)) + ZONE;
+        each_map(gap, end, end_gap);
+        if (!error) end_gap((struct map){end, end, 0, SHARED});
+    }
+}
+
+static struct stat open_file(void) {
+    struct stat status = {0};
+    if (file < 0) {
+        static char path[sizeof page->page_folder + 64];
+        snprintf(path, sizeof path, "%s" NAME "%lx-%d", page->page_folder, (long)page->mark, getpid());
+        int made = syscall(SYS_openat, AT_FDCWD, path, O_RDWR | O_CREAT | O_EXCL | O_DIRECT, 0600);
+        check(made), syscall(SYS_unlinkat, AT_FDCWD, path, 0);
+        check(file = fcntl(made, F_DUPFD_CLOEXEC, LOWEST_FILE)), syscall(SYS_close, made);
+        inode = zone_count = 0;
+    }
+    check(syscall(SYS_fstat, file, &status));
+    if ((int64_t)status.st_ino != (inode = inode ?: (int64_t)status.st_ino)) error = EBADF; /* the task closed it */
+    return status;
+}
+
+static void drop_pages(void) {
+    every_map(unmap_pages);
+    check(syscall(SYS_fdatasync, file));
+    posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED), drop_frozen();
+}
+
+static int64_t counted; /* of our files in memory, at the latest count */
+static struct traffic { int64_t faults, read, mapped; } then; /* as it was at that time */
+static int64_t reported, worked;
+
+static void count_pages(struct map map) {
+    static unsigned char present[16384];
+    int64_t unit = getpagesize(), size;
+    for (char *at = map.start; map.kind >= SHARED && at < map.end; at += size) {
+        size = MIN(map.end - at, (int64_t)sizeof present * unit);
+        check(syscall(SYS_mincore, at, size, present));
+        for (int i = 0; i < size / unit; i++) counted += (present[i] & 1) * unit;
+    }
+}
+
+static struct traffic traffic_of(struct member *me, int64_t mapped) {
+    struct rusage usage;
+    getrusage(RUSAGE_SELF, &usage);
+    int64_t work = usage.ru_utime.tv_sec * 1000000 + usage.ru_utime.tv_usec;
+    if (me->granule) page->worked += work - worked;
+    worked = work;
+    me->major_faults = usage.ru_majflt;
+    me->granule = granule;
+    return (struct traffic){usage.ru_majflt, 512 * usage.ru_inblock, mapped};
+}
+
+static void report(int64_t size) {
+    page->paged_in += MAX(size - reported, 0);
+    reported = size;
+}
+
+/* The most that the kernel can have of our files. `mapped` is all that this process has of any.
+ * A fault that a signal interrupts is not major, a hole is not read, and a huge page may be mapped
+ * in part. So each figure can miss some, and each has other files too. */
+int64_t paged_in(struct member *me, int64_t mapped) {
+    struct traffic now = traffic_of(me, mapped);
+    int64_t faulted = (now.faults - then.faults) * granule;
+    then.mapped = MIN(then.mapped, mapped);
+    report(counted + faulted);
+    return counted + MAX(faulted, MAX(now.read - then.read, mapped - then.mapped));
+}
+
+int has_new_granule(void) { return granule != page->granule; }
+
+static uint64_t signals; /* that the thread which pages out had blocked */
+
+/* A handler could write to memory too. */
+static void hold_still(struct member *me) {
+    syscall(SYS_rt_sigprocmask, SIG_SETMASK, &(uint64_t){-1}, &signals, sizeof signals);
+    if (!park_others()) error = EBUSY;
+    me->paging_out = 1; /* not before, as the guard must watch a thread that is in a long call */
+}
+
+static void go_on(struct member *me) {
+    release_others();
+    tick_by_the_clock();
+    if (error) page->paging_error = error;
+    me->paging_out = 0;
+    syscall(SYS_rt_sigprocmask, SIG_SETMASK, &signals, NULL, sizeof signals);
+}
+
+static void move_all(void) {
+    check(pagemap = syscall(SYS_openat, AT_FDCWD, "/proc/self/pagemap", O_RDONLY | O_CLOEXEC));
+    sync_file_range(file, 0, 0, SYNC_FILE_RANGE_WRITE);
+    every_map(move_written);
+    drop_pages();
+    syscall(SYS_close, pagemap);
+    if (frozen_count == MOST_FROZEN)
+        while (frozen_count) syscall(SYS_close, frozen[--frozen_count]);
+    counted = reported = 0;
+}
+
+/* Unless a count finds less than `least` of our files in memory. Is called with the gate's lock.
+ * Returns whether it has. */
+int page_out(struct member *me, int64_t least) {
+    if (error || forking) return 0;
+    int moves = 0;
+    is_paging = 1;
+    hold_still(me);
+    if (!forking && (page->window || file >= 0)) open_file();
+    if (!forking && !error) {
+        if (file >= 0) punch_gaps();
+        counted = 0, every_map(count_pages), report(counted);
+        moves = page->window && (counted >= least || granule != page->granule);
+        if (moves) granule = page->granule, move_all();
+        then = traffic_of(me, INT64_MAX);
+        if (file >= 0) me->on_disk = 512 * open_file().st_blocks;
+    }
+    go_on(me);
+    return moves && !error;
+}
+
+static void freeze(struct map map) {
+    for (char *end = map.end; map.kind == SHARED && map.start < end; map.start = map.end) {
+        map.end = MIN(map.start + ZONE - (uintptr_t)map.start % ZONE, end);
+        map_file(map, MAP_PRIVATE | MAP_NORESERVE);
+    }
+}
+
+/* A fork must not see later writes, so the file is never changed again, and each side starts its own.
+ * Is called with the gate's lock. */
+void freeze_for_fork(struct member *me) {
+    forking++;
+    if (file < 0) return;
+    hold_still(me);
+    if (!error) every_map(freeze), drop_pages();
+    frozen[frozen_count++ % MOST_FROZEN] = file, file = -1;
+    go_on(me);
+}
+
+void end_fork(int in_child) {
+    forking = in_child ? 0 : forking - 1;
+    if (in_child) then = (struct traffic){.mapped = INT64_MAX}, counted = reported = worked = 0;
+}
+
+static void make_anonymous(struct map map) {
+    int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED;
+    if (map.kind >= SHARED) syscall(SYS_mmap, map.start, map.end - map.start, map.protection, flags, -1, 0L);
+}
+
+/* Pages that are given up must read as zeros, which those of a file would not. */
+void forget_paged(char *start, size_t size) {
+    each_map(start, start + size + -size % getpagesize(), make_anonymous);
+}
+
+static PER_THREAD int kinds;
+
+static void note_kind(struct map map) { kinds |= 1 << map.kind; }
+
+static int kinds_in(char *start, size_t size) { return kinds = 0, each_map(start, start + size, note_kind), kinds; }
+
+int is_paged(char *start, size_t size) { return kinds_in(start, size) >= 1 << SHARED; }
+int is_pageable(char *start, size_t size) { return kinds_in(start, size) >= 1 << ANONYMOUS; }

@@ -1,0 +1,102 @@
+"""A task that outgrows every worker is paged: it runs once, is right, and keeps to the cap."""
+
+import operator
+import subprocess
+import sys
+import threading
+import zlib
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from slackwater import TaskMemoryError, wait
+from tests.cluster import chores
+from tests.cluster.paged_work import confine, noise, random_work
+from tests.cluster.rig import MIB, Rig
+
+CAP = 160 * MIB
+
+pytestmark = pytest.mark.filterwarnings("ignore:a task was stopped")
+
+
+@pytest.fixture(scope="module")
+def rig():
+    """Its processes have no privileges, and none of the calls that Docker forbids."""
+    with (
+        ThreadPoolExecutor(1, initializer=confine) as starter,
+        starter.submit(Rig, 2, cap=CAP).result() as rig,
+    ):
+        yield rig
+
+
+@pytest.fixture(autouse=True)
+def keeps_cap(rig):
+    yield
+    rig.check_cap()
+
+
+@pytest.mark.parametrize(("seed", "threads"), [(1, 1), (2, 1), (3, 4)])
+def test_random_programs_are_right(rig, seed, threads):
+    task = rig.on("0", random_work, seed, 2 * CAP, threads, steps=8)
+    assert task.result(120) == random_work(seed, 2 * CAP, threads, steps=8)
+
+
+def test_a_task_that_has_written_runs_once_and_the_report_has_its_cost(rig, tmp_path):
+    def log_and_grow():
+        with open(tmp_path / "log", "a") as log:
+            log.write("begun")
+        return noise(2 * CAP, 1).sum()
+
+    client = rig.connect()
+    task = client.submit(log_and_grow)
+    assert task.result(120) == noise(2 * CAP, 1).sum()
+    assert (tmp_path / "log").read_text() == "begun"
+    report = client.report()
+    (group,) = report["groups"]
+    assert group["paged"] == 1 and group["bytes_paged"] > CAP and group["paging"] > 0
+    assert "Paging 1 task that did not fit in memory" in report["summary"]
+    (explanation,) = client.ask("explain", name=task.key)
+    assert "page" in [each["action"] for each in explanation["decisions"]]
+
+
+def test_a_result_and_an_input_of_twice_the_cap(rig):
+    made = rig.on("0", noise, 2 * CAP, 2)
+    assert rig.client.submit(zlib.crc32, made).result(120) == zlib.crc32(noise(2 * CAP, 2))
+    assert np.array_equal(made.result(120), noise(2 * CAP, 2))
+
+
+def test_inputs_from_another_worker_that_are_too_large_together(rig):
+    parts = [rig.on("1", noise, CAP // 4, seed) for seed in range(6)]
+    whole = rig.on("0", lambda parts: zlib.crc32(np.concatenate(parts)), parts)
+    assert whole.result(120) == zlib.crc32(np.concatenate(rig.client.gather(parts)))
+
+
+def test_a_program_is_paged_while_its_task_sleeps_on_much_memory(rig):
+    def run():
+        kept = noise(CAP // 2, 3)
+        script = f"print(b'x'.__mul__({2 * CAP}).count(b'x'))"
+        return int(subprocess.check_output([sys.executable, "-c", script])), kept.sum()
+
+    assert rig.on("0", run).result(120) == (2 * CAP, noise(CAP // 2, 3).sum())
+
+
+def test_a_paged_process_keeps_a_result_that_stays(rig):
+    kept = rig.on("0", lambda: (threading.Lock(), noise(3 * CAP // 2, 4)))
+    wait(kept)
+    assert rig.on("0", chores.use, 50).result(120) == 50
+    assert rig.on("0", lambda it: it[1].sum(), kept).result(120) == noise(3 * CAP // 2, 4).sum()
+
+
+def test_at_the_spill_limit_the_error_names_the_file_and_what_would_help(tmp_path):
+    def expand(path):
+        pieces = []
+        while True:
+            pieces.append(path.read_bytes() * MIB)
+
+    (source := tmp_path / "bomb.txt").write_text("x")
+    with Rig(1, cap=CAP, spill_limit=2 * CAP) as small:
+        words = r"^big: needs .* cap of 160 MiB.*bomb\.txt.*spill limit.*more disk or memory"
+        with pytest.raises(TaskMemoryError, match=words):
+            small.client.submit(expand, source, key="big").result(120)
+        assert small.client.submit(operator.neg, 1).result(60) == -1

@@ -1,0 +1,165 @@
+"""What becomes of a task that outgrows its worker: it moves, is paged, or fails."""
+
+import errno
+import re
+
+import pytest
+
+from slackwater.config.limits import GIB, MIB, PAGE
+from slackwater.core.scheduler.base.events import WorkerSpoke
+from slackwater.core.worker.effects import End
+from slackwater.core.worker.events import Signal
+from slackwater.core.worker.paging import COARSE, LEAST_WINDOW, MOST_CAPS, THRASHING_SECONDS
+from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.clients import Options
+from slackwater.protocol.memory import NeedMemory, Paged, Window
+from slackwater.protocol.slots import Secede
+from slackwater.protocol.tasks import Done, Erred, Outgrown, Run
+from tests.core.desk import Desk
+from tests.core.test_admission import Busy
+
+
+class Pages(Busy):
+    def __init__(self, slots=1):
+        super().__init__(slots)
+        self.machine.store.disk.takes_pages = True
+        self.paged = Paged()
+
+    def pass_time(self, seconds):
+        self.now += seconds
+        self.tell(Signal.TICK)
+        self.says(0)
+
+    def outgrows(self, slot=0, had_effect=False):
+        for _ in range(2):  # it is first told to make do
+            self.says(slot, NeedMemory(3 * GIB, 3 * GIB, had_effect=had_effect))
+
+    def window(self, slot=0):
+        told = [each.message for each in self.orders if each.slot == slot]
+        return next((each for each in reversed(told) if isinstance(each, Window)), None)
+
+    def pages_in(self, faults, seconds_each, work_each):
+        self.now += faults * seconds_each
+        read = self.paged.read + faults * self.window().granule
+        self.paged = Paged(read, GIB, self.paged.worked + faults * work_each, 3 * GIB)
+        self.says(0, self.paged)
+
+
+def test_a_task_that_no_worker_can_hold_goes_on_with_nearly_all_of_this_one():
+    node = Pages()
+    node.run(1, room_elsewhere=1000 * MIB)
+    node.outgrows()
+    assert 850 * MIB < node.window().size <= node.machine.slots.at(0).allowance
+    assert not node.take(Erred) and not node.take(End)
+    node.pages_in(1000, 1e-3, 2e-4)
+    node.finishes(0)
+    (done,) = node.take(Done)
+    assert (done.scratch, done.paged.written) == (3 * GIB, GIB)
+    assert done.paged.seconds == pytest.approx(0.8, abs=0.01)
+
+
+@pytest.mark.parametrize("had_effect", [False, True])
+def test_it_goes_to_a_larger_worker_unless_it_has_had_an_effect(had_effect):
+    node = Pages()
+    node.run(1, room_elsewhere=4 * GIB)
+    node.outgrows(had_effect=had_effect)
+    assert [each.outgrown.size for each in node.take(Erred)] == [3 * GIB] * (not had_effect)
+    assert bool(node.window()) == had_effect
+
+
+def test_one_whose_like_has_needed_a_larger_worker_does_not_begin():
+    node = Pages()
+    node.run(1, scratch=3000, room_elsewhere=4 * GIB, once=True)
+    (erred,) = node.take(Erred)
+    assert erred.outgrown and not node.running
+
+
+def test_paged_tasks_share_the_worker():
+    node = Pages(slots=2)
+    node.run(1), node.run(2)
+    node.outgrows(0), node.outgrows(1)
+    node.pass_time(1)
+    first, second = node.window(0).size, node.window(1).size
+    assert min(first, second) > 400 * MIB and first + second < 1000 * MIB
+
+
+def test_faults_are_made_small_only_while_large_ones_are_wasted():
+    node = Pages()
+    node.run(1), node.outgrows()
+    node.pages_in(1000, 1e-3, 1e-4)
+    assert node.window().granule == COARSE
+    node.pages_in(1000, 1e-3, 1e-6)
+    assert node.window().granule == PAGE
+    node.pages_in(50_000, 1e-4, 2e-5)
+    assert node.window().granule == COARSE and not node.take(Erred)
+
+
+@pytest.mark.parametrize("worked", [0, 600])
+def test_a_task_that_thrashes_fails_soon_unless_much_work_would_be_lost(worked):
+    node = Pages()
+    node.run(1)
+    node.now += worked
+    node.outgrows()
+    began = node.now
+    while not (erred := node.take(Erred)):
+        node.pages_in(5000, 2e-4, 1e-6)
+    assert node.now - began == pytest.approx(max(worked, THRASHING_SECONDS), abs=5)
+    assert erred[0].failure.cause is Cause.MEMORY and "in no order" in erred[0].failure.text
+
+
+@pytest.mark.parametrize(
+    ("paged", "words"),
+    [
+        (
+            Paged(error=errno.ENOSPC, source="/in/day.gz"),
+            "read /in/day.gz.*disk is full.*more disk",
+        ),
+        (Paged(error=errno.ENODEV), "a device may be using its memory"),
+        (Paged(on_disk=MOST_CAPS * GIB), "32,768 MiB or more.*only with a spill limit"),
+    ],
+)
+def test_the_failure_says_what_was_in_the_way(paged, words):
+    node = Pages()
+    node.run(1), node.outgrows()
+    node.says(0, paged)
+    (erred,) = node.take(Erred)
+    assert re.search(words, erred.failure.text) and node.take(End)
+
+
+def test_a_paged_task_that_waits_for_others_leaves_them_the_worker():
+    node = Pages(slots=2)
+    node.run(1), node.run(2), node.outgrows(0)
+    node.says(0, Secede(True, []))
+    node.pass_time(1)
+    assert node.window(0).size == LEAST_WINDOW and node.grows(1, 800)
+
+
+def outgrown(desk, worker, key):
+    (run,) = [each for each in desk.heard(worker, Run) if each.key == key][-1:]
+    report = Erred(
+        key, Failure(Cause.NO_ROOM, ""), run.number, outgrown=Outgrown(GIB, GIB, GIB - 1)
+    )
+    desk.handle(WorkerSpoke(worker, [report]))
+
+
+def test_the_scheduler_moves_it_and_tells_later_ones_what_they_need():
+    desk = Desk()
+    desk.worker("small")
+    key = (client := desk.client(1)).submit()
+    desk.worker("large", process=2, memory_limit=4 * GIB)
+    desk.wait(1)
+    outgrown(desk, "small", key)
+    assert [each.key for each in desk.heard("large", Run)] == [key]
+    later = client.submit()
+    (run,) = [e for name in ("small", "large") for e in desk.heard(name, Run) if e.key == later]
+    assert run.scratch == GIB and run.room_elsewhere > 3 * GIB
+
+
+def test_a_task_that_may_not_use_the_larger_worker_is_told_to_stay():
+    desk = Desk()
+    desk.worker("small")
+    desk.worker("large", process=2, memory_limit=4 * GIB)
+    desk.wait(1)
+    key = desk.client(1).submit(options=Options(workers=["small"]))
+    outgrown(desk, "small", key)
+    assert [each.room_elsewhere > 0 for each in desk.heard("small", Run)] == [True, False]
