@@ -9,7 +9,7 @@ import pytest
 from dask.task_spec import Task, TaskRef
 
 from slackwater.config.limits import GIB
-from slackwater.graph.nodes import modernise
+from slackwater.dask_compat.legacy import modernise
 from slackwater.graph.topology import Topology
 
 

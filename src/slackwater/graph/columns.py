@@ -14,8 +14,9 @@ from typing import Any
 
 from dask.task_spec import GraphNode, Task, TaskRef
 
-from slackwater.dask_compat.expansion.folded import Each, unfolded
+from slackwater.dask_compat.expansion.folded import Each, unfold
 from slackwater.dask_compat.expansion.templates import Template, make_task
+from slackwater.dask_compat.legacy import modernise
 from slackwater.dask_compat.marks import Marked
 from slackwater.dask_compat.private import (
     Expr,
@@ -23,7 +24,6 @@ from slackwater.dask_compat.private import (
     column_operations,
     name_of_expression,
 )
-from slackwater.graph.nodes import modernise
 
 
 def fuse_columns(expr: Any, graph: dict[Hashable, Any], wanted: Sequence[Hashable]) -> None:
@@ -50,7 +50,7 @@ def _indexes(graph: dict[Hashable, Any], names: list[Hashable], count: int) -> S
     keys = [(name, Each(range(count))) for name in names]
     if all(key in graph for key in keys):
         return [keys[0][1]]
-    graph.update(unfolded({}, {key: graph.pop(key) for key in keys if key in graph}))
+    unfold(graph, filter(graph.__contains__, keys))
     return range(count)
 
 

@@ -88,7 +88,7 @@ def compile_graph(
         if is_collection:
             namesake = first_output(graph) or namesake
             chunks = chunk_bytes(graph)
-            graph, layers, by_key = materialise(graph, keys, may_fold=not (is_layered or varies))
+            graph, layers, by_key = materialise(graph, keys, may_fold=not varies)
         gathering = Gathering(graph, keys) if gather and is_collection else None
         keys = keys if gathering is None else gathering.keys
         known = {} if known is None else known
@@ -97,16 +97,16 @@ def compile_graph(
             topology = Topology({**graph, **own}, keys, known, layers)
         stands_apart = _stands_apart(topology, varies, by_key)
         if is_layered and (inlined := transposes.inlined(topology, stands_apart)):
-            topology = Topology(inlined, keys, known)
+            topology = topology.changed(inlined, keys, known)
         sized, sizes = topology, node_bytes(topology, chunks) if chunks else None
         if sizes is not None and not (by_key or varies):
             inlined = slices.inlined(topology, sizes, chunks, survey)
-            topology = Topology(inlined, keys, known) if inlined else topology
+            topology = topology.changed(inlined, keys, known) if inlined else topology
         if of_kind(topology, Meeting):
             try:
                 plan = Plan(topology, survey, _stands_apart(topology, varies, by_key))
             except Irregular:
-                topology = Topology(unfolded(topology.graph(), layers), keys, known)
+                topology = Topology(unfolded(topology.graph(), topology.layers), keys, known)
                 plan = Plan(topology, survey, _stands_apart(topology, varies, by_key))
             topology, teams = Topology(plan.graph, keys, known, plan.layers), plan.teams
         choices, kinds = assign_options(topology, options, annotations or {}, by_key)

@@ -49,7 +49,7 @@ class Crops:
         for source, origin in zip(
             node.args[1:], product(*(r.sources for r in rulers)), strict=True
         ):
-            cut = int(topology.target[topology.index[source.key]])
+            cut = int(topology.target[topology.number(source.key)])
             if not self._calls(cut, arrays.cut, casts.cut) or len(self._users(cut)) > 1:
                 return {}
             origins[cut] = origin

@@ -11,7 +11,8 @@ from typing import Any
 
 from dask.task_spec import Task
 
-from slackwater.graph.nodes import Reader, is_fused, modernise
+from slackwater.dask_compat.legacy import modernise
+from slackwater.graph.nodes import Reader, is_fused
 
 _JOINING = ("finalize-hlgfinalizecompute-", "repartitiontofewer-")  # the last is a dataframe's
 

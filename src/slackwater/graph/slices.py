@@ -12,7 +12,7 @@ from __future__ import annotations
 
 import sys
 from collections import defaultdict
-from collections.abc import Hashable, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass
 from math import prod
 from typing import Any
@@ -46,14 +46,14 @@ class _Slice:
 
 def inlined(
     topology: Topology, sizes: Sizes, chunks: Mapping[str, float], survey: Survey
-) -> dict[Hashable, Any] | None:
-    """The graph with such slices inside their users, or None if it has none."""
+) -> dict[int, Any]:
+    """The users of such slices, with those inside."""
     if "dask.array" not in sys.modules or not (slices := _Finder(topology, sizes, chunks).found):
-        return None
+        return {}
     inlining = _Inlining(topology, slices)
     inlining.choose_spread(survey)
     inlining.choose_largest(sizes)
-    return inlining.graph() if inlining.chosen else None
+    return inlining.users()
 
 
 class _Finder:
@@ -93,7 +93,7 @@ class _Finder:
         return found
 
     def _block(self, node: int) -> _Slice | None:
-        key = self._topology.keys[node]
+        key: Any = self._topology.key(node)
         array = self._chunks.get(key[0]) if type(key) is tuple and key else None
         if not isinstance(array, ChunkBytes) or not (shape := array.shape_of(key)):
             return None
@@ -103,12 +103,12 @@ class _Finder:
 
 def index_of(topology: Topology, node: int) -> tuple[Any, ...] | None:
     """None unless it is one of Dask's slices or takes of a block."""
-    task, (getitem, take) = topology.nodes[node], slicing_functions()
+    task, (getitem, take) = topology.task(node), slicing_functions()
     if type(task) is not Task or task.kwargs or len(task.args) != 2:
         return None
     block, index = task.args
     if type(index) is TaskRef:
-        index = topology.constants.get(topology.index[index.key])
+        index = topology.constants.get(topology.number(index.key))
     elif type(index) is DataNode:
         index = index.value
     if type(block) not in (TaskRef, Alias) or type(index) is not tuple:
@@ -196,22 +196,20 @@ class _Inlining:
         if fits and stored not in inputs and stored not in others:
             self.chosen[user][node] = stored
 
-    def graph(self) -> dict[Hashable, Any]:
+    def users(self) -> dict[int, Any]:
         """Slices that have no user left are culled with the rest."""
-        topology = self._topology
-        pairs = zip(topology.keys, topology.nodes, strict=True)
-        graph = {key: node for key, node in pairs if node is not None}
+        topology, changed = self._topology, {}
         for user, own in self.chosen.items():
-            task, nested = topology.nodes[user], {}
+            task, nested = topology.task(user), {}
             for key in task.dependencies:
-                if (node := int(topology.target[topology.index[key]])) in own:
+                if (node := int(topology.target[topology.number(key)])) in own:
                     nested[key] = self._nested(node, own[node])
-            graph[topology.keys[user]] = task.substitute(nested)
-        return graph
+            changed[user] = task.substitute(nested)
+        return changed
 
     def _nested(self, node: int, stored: int) -> Any:
-        key: Any = self._topology.keys[node]
+        key: Any = self._topology.key(node)
         if node == stored:
             return TaskRef(key)
-        task = self._topology.nodes[node]
+        task = self._topology.task(node)
         return Task(key, task.func, self._nested(self._slices[node].source, stored), task.args[1])

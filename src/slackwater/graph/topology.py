@@ -13,12 +13,13 @@ from numpy.typing import NDArray
 
 from slackwater.dask_compat.expansion import folded
 from slackwater.dask_compat.expansion.folded import Graph
+from slackwater.dask_compat.expansion.rows import Rows
+from slackwater.dask_compat.legacy import modern_argument, modernise
 from slackwater.exchange.declaring import Meeting
 from slackwater.graph import native
 from slackwater.graph.batch import GraphError, Handle, MissingKey
 from slackwater.graph.edges import Edges, Numbers, follow, pick
-from slackwater.graph.nodes import Reader, is_plain_call, modern_argument, modernise
-from slackwater.graph.rows import Rows
+from slackwater.graph.nodes import Reader, is_plain_call
 
 READ_AT_ONCE = 1 << 12  # nodes, after which other threads get the interpreter
 
@@ -113,6 +114,18 @@ class Topology:
     def graph(self) -> Graph:
         """Its tasks that are no rows."""
         return dict(zip(self.keys[: self._given], self.nodes, strict=False))
+
+    def changed(
+        self, tasks: Mapping[int, Any], wanted: Sequence[Hashable], known: Mapping[Hashable, Handle]
+    ) -> Topology:
+        """With other tasks for some nodes. The layers that have any of those are unfolded."""
+        opened = {self.keys[number] for number in tasks if self.is_row(number)}
+        layers = dict(self.layers)
+        graph = self.graph() | folded.unfolded(
+            {}, {k: layers.pop(k) for k in self.layers if k in opened}
+        )
+        graph.update((self.key(number), task) for number, task in tasks.items())
+        return Topology(graph, wanted, known, layers)
 
     def entries(self) -> Iterator[tuple[int, Any]]:
         """Each task and each layer, with its number or its first row's."""

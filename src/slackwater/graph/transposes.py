@@ -5,7 +5,7 @@ NumPy multiplies a matrix by a view of itself in another way than by a copy, and
 
 from __future__ import annotations
 
-from collections.abc import Callable, Hashable
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -15,12 +15,12 @@ from slackwater.dask_compat.expansion.templates import Template
 from slackwater.graph.topology import Topology
 
 
-def inlined(topology: Topology, stands_apart: Callable[[int], bool]) -> dict[Hashable, Any] | None:
-    """The graph with such transposes inside their users, or None if it has none."""
+def inlined(topology: Topology, stands_apart: Callable[[int], bool]) -> dict[int, Any]:
+    """The users of such transposes, with those inside."""
     if not (functions := {id(each) for each in topology.functions if _transposes(each)}):
-        return None
-    nodes, edges = topology.nodes, topology.edges
-    is_view = np.array([id(getattr(each, "func", None)) in functions for each in nodes])
+        return {}
+    edges = topology.edges
+    is_view = topology.by_node(lambda each: id(getattr(each, "func", None)) in functions) > 0
     is_view &= edges.reversed().uses() == 1
     made, taken = edges.where(edges.at_owners(is_view)), edges.where(edges.at_needed(is_view))
     source = np.zeros(edges.size, np.int64)
@@ -28,16 +28,13 @@ def inlined(topology: Topology, stands_apart: Callable[[int], bool]) -> dict[Has
     size = np.int64(edges.size)
     wanted = taken.owners.astype(np.int64) * size + source[taken.needed]
     taken = taken.where(np.isin(wanted, edges.owners.astype(np.int64) * size + edges.needed))
-    changed: dict[Hashable, Any] = {}
+    changed: dict[int, Any] = {}
     for user, view in zip(taken.owners.tolist(), taken.needed.tolist(), strict=True):
-        task = changed.get(key := topology.keys[user], nodes[user])
+        task = changed[user] if user in changed else topology.task(user)
         if type(task) is Task and not stands_apart(view):
-            names = (e for e in task.dependencies if topology.target[topology.index[e]] == view)
-            changed[key] = task.substitute(dict.fromkeys(names, nodes[view]))
-    if not changed:
-        return None
-    pairs = zip(topology.keys, nodes, strict=True)
-    return {key: node for key, node in pairs if node is not None} | changed
+            names = (e for e in task.dependencies if topology.target[topology.number(e)] == view)
+            changed[user] = task.substitute(dict.fromkeys(names, topology.task(view)))
+    return changed
 
 
 def _transposes(function: Any) -> bool:

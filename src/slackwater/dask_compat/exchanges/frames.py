@@ -19,7 +19,14 @@ from dask.tokenize import tokenize
 from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.exchanges.stages import MAX_BRANCH, count_stages
 from slackwater.dask_compat.exchanges.switch import is_on
-from slackwater.dask_compat.expansion.folded import each_of, folding_only, item
+from slackwater.dask_compat.expansion.folded import (
+    each_of,
+    folding,
+    item,
+    stays_folded,
+    take_layers,
+    unfolded,
+)
 from slackwater.exchange.declaring import Unopened, declare
 
 Layer = dict[Hashable, Any]
@@ -72,8 +79,11 @@ def _shuffle(original: Any, *args: Any, **kwargs: Any) -> Any:
 def _graph(original: Any, top: Any) -> Any:
     if not is_on():
         return original(top)
-    with folding_only(top):
+    if stays_folded(top):
         return _layers(top)
+    with folding():  # its tasks still share their functions and arguments
+        graph = _layers(top)
+    return unfolded(graph, take_layers(graph))
 
 
 def _layers(top: Any) -> Layer:

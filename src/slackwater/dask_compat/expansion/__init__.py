@@ -1,7 +1,7 @@
-"""Turns the layers of an array into tasks, in place of Dask's culling and fusion of tasks.
+"""Folds the layers of a collection, in place of Dask's culling and fusion of tasks.
 
-Dask still fuses the layers. The tasks call what Dask's would, under the same keys, and any of
-Dask's schedulers can run them. See journal/cost-of-collections.md.
+Dask still fuses an array's layers. The tasks call what Dask's would, and once they are unfolded
+any of Dask's schedulers can run them. See journal/cost-of-collections.md.
 """
 
 from __future__ import annotations

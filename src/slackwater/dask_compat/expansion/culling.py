@@ -1,20 +1,33 @@
-"""Makes the tasks of a layered graph that its outputs need, from the outputs backwards."""
+"""Finds the tasks and folded layers that a graph's outputs need, from the outputs backwards."""
 
 from __future__ import annotations
 
 from collections import defaultdict
 from collections.abc import Hashable, Iterable, Mapping
-from itertools import filterfalse
+from math import prod
 from typing import Any
 
+import numpy as np
 from dask._task_spec import convert_legacy_task
 from dask.blockwise import Blockwise
 from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
 from dask.task_spec import DataNode, GraphNode
 
-from slackwater.dask_compat.expansion.patterns import Expander, expand, name_of_pattern
+from slackwater.dask_compat.expansion.folded import (
+    Each,
+    Graph,
+    folds,
+    is_folded,
+    keys_in,
+    length,
+    stays_folded,
+    take_layers,
+    unfolded,
+)
+from slackwater.dask_compat.expansion.patterns import Blocks, Expander, expand, name_of_pattern
 from slackwater.dask_compat.expansion.renaming import RenamedTasks
-from slackwater.dask_compat.expansion.templates import Graph
+
+SPARSEST = 16  # places in the box around a folded layer's blocks, for each of those
 
 
 def is_known(graph: Any) -> bool:
@@ -50,13 +63,15 @@ class _Culling:
         self._unreached = self._written.copy()
         self._waiting: list[Hashable] = []
         self._asked: defaultdict[Any, list[Any]] = defaultdict(list)  # by a pattern's name
+        self._asked_together: defaultdict[Any, list[Any]] = defaultdict(list)  # folded keys
+        self._expanded: dict[Any, Blocks] = {}
         self._shared_names = {key[0] for key in self._written if type(key) is tuple and key}
 
     def _add_written(self, tasks: Mapping[Any, Any]) -> None:
         """Renamed tasks have been culled once, so they are taken whole or not at all."""
         if type(tasks) is RenamedTasks and tasks.outputs:
             self._wholes.update(dict.fromkeys(tasks.outputs, tasks))
-            tasks = {key: tasks[key] for key in tasks.outputs}
+            tasks = {key: tasks.tasks[key] for key in tasks.outputs}
         self._written.update(tasks)
 
     def __contains__(self, key: Any) -> bool:
@@ -67,23 +82,50 @@ class _Culling:
 
     def run(self, wanted: Iterable[Hashable], expanders: Mapping[Any, Expander]) -> Graph:
         self._waiting += wanted
-        made, done = self._made, set()
+        made = self._made
         self._follow_written()
-        while self._asked:  # once, unless the layers' dependencies are incomplete
+        while (
+            self._asked or self._asked_together
+        ):  # once, unless the layers' dependencies are incomplete
             for name, layer in reversed(self._patterns.items()):
-                asked = dict.fromkeys(self._asked.pop(name, ()))
-                if keys := sorted(filterfalse(made.__contains__, asked) if name in done else asked):
-                    done.add(name)
-                    expanders.get(name, expand)(layer, keys, self._need, made)
+                if (blocks := self._new_blocks(name)) is not None:
+                    self._add(expanders.get(name, expand)(layer, blocks), blocks)
                     self._follow_written()
         for key in self._unreached:
             del self._written[key]
         made |= self._written
         return made
 
-    def _need(self, name: Hashable, keys: Iterable[Hashable]) -> None:
-        is_pattern = name in self._patterns and name not in self._shared_names
-        (self._asked[name] if is_pattern else self._waiting).extend(keys)
+    def _new_blocks(self, name: Hashable) -> Blocks | None:
+        """Those of a pattern that have been asked for since it was last expanded, in order."""
+        parts = list(map(_blocks_in, self._asked_together.pop(name, ())))
+        if keys := self._asked.pop(name, ()):
+            parts.append(np.array([key[1:] for key in keys], np.int64).T)
+        if not parts:
+            return None
+        earlier = self._expanded.get(name, parts[0][:, :0])
+        blocks = np.concatenate([earlier, *parts], axis=1)
+        order = np.lexsort(blocks[::-1]) if len(blocks) else np.arange(blocks.shape[1])
+        blocks, is_first = blocks[:, order], np.ones(len(order), np.bool_)
+        is_first[1:] = (blocks[:, 1:] != blocks[:, :-1]).any(axis=0)
+        self._expanded[name] = blocks = blocks[:, is_first]
+        if earlier.shape[1]:
+            blocks = blocks[:, order[is_first] >= earlier.shape[1]]
+        return blocks if blocks.shape[1] else None
+
+    def _add(self, tasks: Graph, blocks: Blocks) -> None:
+        for key in (each for task in tasks.values() for each in task.dependencies):
+            if key in tasks:
+                continue
+            if is_folded(key) and self._has_pattern(key) and key[0] not in self._shared_names:
+                self._asked_together[key[0]].append(key)
+            else:
+                self._waiting += keys_in(key)
+        count = blocks.shape[1]
+        is_worth_it = folds(count) and prod((blocks.max(axis=1) + 1).tolist()) <= SPARSEST * count
+        self._made |= (
+            tasks if is_worth_it and stays_folded() else unfolded(tasks, take_layers(tasks))
+        )
 
     def _follow_written(self) -> None:
         waiting, written, unreached = self._waiting, self._written, self._unreached
@@ -92,7 +134,7 @@ class _Culling:
             if (node := unreached.pop(key, unreached)) is not unreached:
                 if not isinstance(node, GraphNode):
                     node = written[key] = self._modern(key, node)
-                if (whole := self._wholes.get(key)) and whole[key] is node:
+                if (whole := self._wholes.get(key)) and whole.tasks[key] is node:
                     self._take(whole)
                 else:
                     waiting += node.dependencies
@@ -104,7 +146,7 @@ class _Culling:
                 self._take(whole)
 
     def _take(self, whole: RenamedTasks) -> None:
-        self._made.update(whole)
+        self._made.update(whole.folded() if stays_folded() else whole.unfolded)
         self._waiting += whole.outside
         for key in whole.outputs:
             self._wholes.pop(key, None)
@@ -112,3 +154,10 @@ class _Culling:
     def _modern(self, key: Any, legacy: Any) -> GraphNode:
         node = convert_legacy_task(key, legacy, self)
         return node if isinstance(node, GraphNode) else DataNode(key, node)
+
+
+def _blocks_in(key: Any) -> Blocks:
+    blocks = np.empty((len(key) - 1, length(key)), np.int64)
+    for along, index in zip(blocks, key[1:], strict=True):
+        along[:] = index.numbers() if type(index) is Each else index
+    return blocks

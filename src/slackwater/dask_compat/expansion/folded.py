@@ -8,19 +8,23 @@ See journal/folded-layers.md.
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
-from itertools import repeat
+from itertools import islice, repeat
 from typing import Any, NoReturn
 
 import numpy as np
 from dask.task_spec import Alias, Task, TaskRef
 from numpy.typing import NDArray
 
+from slackwater.dask_compat import native
+from slackwater.exchange.declaring import Meeting
+
 Graph = dict[Any, Any]
 
 LEAST_FOLDED = 16  # tasks: fewer are made sooner than their columns
+MADE_AT_ONCE = 1 << 12  # tasks, after which other threads get the interpreter
 
 _folding: ContextVar[tuple[Any, ...]] = ContextVar("folding", default=())
 
@@ -44,7 +48,10 @@ class Each:
         return np.asarray(self.values, np.int64)
 
     def __add__(self, other: int) -> Each:
-        return Each(self.numbers() + other)
+        return Each(self.numbers() + other) if other else self
+
+    def __mul__(self, other: int) -> Each:
+        return Each(self.numbers() * other)
 
     def __floordiv__(self, other: int) -> Each:
         return Each(self.numbers() // other)
@@ -70,9 +77,25 @@ class Each:
         raise TypeError("a layer's column is inside another object")
 
 
+class Computed(Sequence[Any]):
+    """A column whose values take no memory: each is a function of that row of other columns."""
+
+    def __init__(self, function: Callable[[tuple[Any, ...]], Any], key: Any, count: int) -> None:
+        self._function, self._key, self._count = function, key, count
+
+    def __len__(self) -> int:
+        return self._count
+
+    def __getitem__(self, row: Any) -> Any:
+        return self._function(key_at(self._key, row))
+
+    def __iter__(self) -> Iterator[Any]:
+        return map(self.__getitem__, range(self._count))
+
+
 @contextmanager
 def folding(*exprs: Any) -> Iterator[None]:
-    """The graphs of these very expressions may have folded layers, for the compiler alone."""
+    """The graphs of these very expressions may be left folded. Dask can't read such a graph."""
     token = _folding.set(exprs)
     try:
         yield
@@ -80,13 +103,13 @@ def folding(*exprs: Any) -> Iterator[None]:
         _folding.reset(token)
 
 
-def folding_only(expr: Any) -> Any:
-    """For making its graph. One that is made on the way, for Dask's own use, is never folded."""
-    return folding(*(each for each in _folding.get() if each is expr))
+def stays_folded(expr: Any = None) -> bool:
+    """Of an expression's graph, or of whichever is being made."""
+    return any(expr is None or each is expr for each in _folding.get())
 
 
 def folds(count: int) -> bool:
-    return count >= LEAST_FOLDED and bool(_folding.get())
+    return count >= LEAST_FOLDED
 
 
 def each_of(count: int) -> Sequence[Any]:
@@ -142,7 +165,7 @@ def task_at(node: Any, row: int, value: Callable[[Any], Any] | None = None) -> A
         return node.values[row] if value is None else value(node)
     if kind is TaskRef or kind is Alias:
         return TaskRef(key_at(node.key if kind is TaskRef else node.target, row))
-    if not isinstance(node, Task):
+    if not (isinstance(node, Task) and (is_folded(node.key) or _varies(node))):
         return node
     args = [task_at(each, row, value) for each in node.args]
     kwargs = {name: task_at(each, row, value) for name, each in node.kwargs.items()}
@@ -162,18 +185,52 @@ def take_layers(graph: Graph) -> Graph:
 
 def unfolded(graph: Graph, layers: Graph) -> Graph:
     """With a task for each row. Where both have a key, `graph` has the last word."""
+    if not layers:
+        return graph
     made: Graph = {}
     for key, task in layers.items():
-        made.update((each, task_at(task, row)) for row, each in enumerate(keys_in(key)))
-    for key, node in graph.items():
-        made[key] = _spread(node) if isinstance(node, Task) else node
+        keys = list(keys_in(key))
+        pairs = zip(keys, _tasks_of(task, keys), strict=True)
+        for _ in range(0, len(keys), MADE_AT_ONCE):
+            made.update(islice(pairs, MADE_AT_ONCE))
+    made.update(graph)
+    made.update((key, _spread(node)) for key, node in graph.items() if type(node) is Meeting)
     return made
+
+
+def unfold(graph: Graph, keys: Iterable[Any]) -> None:
+    """Replaces some of its layers by their tasks."""
+    graph.update(unfolded({}, {key: graph.pop(key) for key in list(keys)}))
+
+
+def _tasks_of(task: Task, keys: list[Any]) -> Iterator[Any]:
+    """A plain call's are made natively."""
+    rows = range(len(keys))
+    if type(task) is not Task or not task.args or any(map(_varies, task.kwargs.values())):
+        return map(task_at, repeat(task), rows)
+
+    def column(value: Any) -> Iterable[Any]:
+        if not _varies(value):
+            return repeat(value)
+        if type(value) is TaskRef:
+            return keys_in(value.key)
+        return value.values if type(value) is Each else map(task_at, repeat(value), rows)
+
+    are_keys = bytes(type(each) is TaskRef and _varies(each) for each in task.args)
+    given = zip(*map(column, task.args), strict=False), repeat(are_keys), repeat(task.kwargs)
+    return map(native.builtin("make_task"), keys, repeat(task.func), *given)
+
+
+def _varies(node: Any) -> bool:
+    if isinstance(node, Task):
+        return any(map(_varies, (*node.args, *node.kwargs.values())))
+    if type(node) is TaskRef or type(node) is Alias:
+        return is_folded(node.key if type(node) is TaskRef else node.target)
+    return type(node) is Each
 
 
 def _spread(task: Task) -> Task:
     """An exchange's meeting may name all of a layer's rows in one argument."""
-    if not any(map(is_folded, task.dependencies)):
-        return task
     args: list[Any] = []
     for each in task.args:
         args += map(TaskRef, keys_in(each.key)) if type(each) is TaskRef else [each]

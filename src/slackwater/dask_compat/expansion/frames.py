@@ -15,7 +15,7 @@ from operator import getitem, itemgetter
 from pathlib import PosixPath
 from typing import Any, TypeVar
 
-from dask.task_spec import GraphNode, Task, TaskRef
+from dask.task_spec import Alias, GraphNode, Task, TaskRef
 
 from slackwater.dask_compat.expansion.folded import (
     Each,
@@ -74,22 +74,24 @@ def fused(tasks: Iterable[Any], key: Any) -> Any:
     task: Any = Task.fuse(*tasks, key=key)
     if not (is_folded(key) and task.func is execute_subgraph):
         return task
-    columns: dict[Any, Each] = {}
+    steps, output, keys = task.args[:3]
+    given = {each: TaskRef(each) for each in sorted(keys, key=str)}
+    names = {each: blank(number).key for number, each in enumerate([*steps, *given])}
+    inputs: dict[Any, Any] = {names[each]: reference for each, reference in given.items()}
 
     def with_blanks(node: Any) -> Any:
         if type(node) is Each:
-            columns[(reference := blank(len(columns))).key] = node
+            inputs[(reference := blank(len(steps) + len(inputs))).key] = node
             return reference
+        if type(node) is TaskRef or type(node) is Alias:
+            return TaskRef(names[node.key if type(node) is TaskRef else node.target])
         if not isinstance(node, Task):
             return node
         kwargs = {name: with_blanks(each) for name, each in node.kwargs.items()}
-        return with_arguments(node, node.key, list(map(with_blanks, node.args)), kwargs)
+        return with_arguments(node, None, list(map(with_blanks, node.args)), kwargs)
 
-    steps, output, inputs = task.args[:3]
-    steps = {name: with_blanks(each) for name, each in steps.items()}
-    inputs = sorted(inputs, key=str)
-    template = Template(steps, output, (*inputs, *columns))
-    return Task(key, template, *map(TaskRef, inputs), *columns.values())
+    steps = {names[name]: with_blanks(each) for name, each in steps.items()}
+    return Task(key, Template(steps, names[output], tuple(inputs)), *inputs.values())
 
 
 def parts_of_files(fused_io: Any) -> list[list[Any]]:

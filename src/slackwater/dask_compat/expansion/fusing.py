@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import Counter
-from collections.abc import Hashable, Sequence
+from collections.abc import Container, Hashable, Sequence
 from itertools import chain, repeat
 from operator import attrgetter
 from typing import Any
@@ -14,7 +14,7 @@ from dask.core import reverse_dict
 from dask.highlevelgraph import HighLevelGraph
 from dask.task_spec import GraphNode, Task, TaskRef
 
-from slackwater.dask_compat.expansion.templates import Graph
+from slackwater.dask_compat.expansion.folded import Graph, is_folded, keys_in, length, unfold
 
 
 def fuse_slices(tasks: Graph, wanted: Sequence[Hashable]) -> None:
@@ -24,17 +24,23 @@ def fuse_slices(tasks: Graph, wanted: Sequence[Hashable]) -> None:
     functions = set(map(id, GETTERS))
     if functions.isdisjoint(map(id, map(getattr, tasks.values(), repeat("func"), repeat(None)))):
         return
-    getters = {
-        key: task
-        for key, task in tasks.items()
-        if type(task) is Task and id(task.func) in functions
-    }
+
+    def find() -> Graph:
+        return {k: t for k, t in tasks.items() if type(t) is Task and id(t.func) in functions}
+
+    getters = find()
+    names = set(map(_name_in, getters))
+    links = {(_name_in(k), _name_in(each)) for k, t in getters.items() for each in t.dependencies}
+    linked = {name for link in links if link[1] in names for name in link}
+    if layers := [key for key in getters if _name_in(key) in linked and is_folded(key)]:
+        unfold(tasks, layers)
+        getters = find()
     pairs = [
         (key, each) for key, t in getters.items() for each in t.dependencies if each in getters
     ]
     if not pairs:
         return
-    uses = _uses(tasks, wanted)
+    uses = _uses(tasks, wanted, linked)
     pairs = [(key, source) for key, source in pairs if uses[source] == 1]
     chains = {key: tasks.pop(key) for key in dict.fromkeys(chain.from_iterable(pairs))}
     chains = {key: task.substitute({}, key=key) for key, task in chains.items()}
@@ -55,13 +61,14 @@ def fuse_roots(graph: HighLevelGraph, tasks: Graph, wanted: Sequence[Hashable]) 
     }
     if not names:
         return
-    uses = _uses(tasks, wanted)
+    unfold(tasks, (key for key in tasks if _name_in(key) in names and is_folded(key)))
+    uses = _uses(tasks, wanted, {root for name in names for root in needs.get(name, ())})
 
     def is_own_root(argument: Any) -> bool:
         is_own = type(argument) is TaskRef and uses[argument.key] == 1
         return is_own and type(root := tasks.get(argument.key)) is Task and not root.dependencies
 
-    for key in [key for key in tasks if type(key) is tuple and key and key[0] in names]:
+    for key in [key for key in tasks if type(key) is tuple and _name_in(key) in names]:
         if _takes_each_once(task := tasks[key]):
             arguments = [tasks.pop(each.key) if is_own_root(each) else each for each in task.args]
             tasks[key] = Task(key, task.func, *arguments)
@@ -73,5 +80,17 @@ def _takes_each_once(task: Any) -> bool:
     return sum(type(each) is TaskRef for each in task.args) == len(task.dependencies)
 
 
-def _uses(tasks: Graph, wanted: Sequence[Hashable]) -> Counter[Hashable]:
-    return Counter(chain(wanted, *map(attrgetter("dependencies"), tasks.values())))
+def _uses(
+    tasks: Graph, wanted: Sequence[Hashable], names: Container[Hashable]
+) -> Counter[Hashable]:
+    """The uses by folded layers are counted only for keys with these names."""
+    uses = Counter(chain(wanted, *map(attrgetter("dependencies"), tasks.values())))
+    for key in filter(is_folded, tasks):
+        for each in tasks[key].dependencies:
+            if _name_in(each) in names:
+                uses.update(keys_in(each) if is_folded(each) else [each] * (length(key) > 1))
+    return uses
+
+
+def _name_in(key: Any) -> Any:
+    return key[0] if type(key) is tuple and key else key

@@ -1,26 +1,34 @@
-"""The layers whose tasks follow from their keys, so that only those that are needed are made."""
+"""The layers whose tasks follow from their keys, so that the needed ones can be folded."""
 
 from __future__ import annotations
 
 import operator
-from collections import defaultdict
-from collections.abc import Callable, Hashable, Iterable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
-from itertools import groupby, product, repeat
+from itertools import product
 from math import prod
 from typing import Any
 
+import numpy as np
 from dask._task_spec import List, parse_input
 from dask.blockwise import BlockIndex, Blockwise, _get_coord_mapping, blockwise_token
-from dask.layers import ArrayBlockIdDep, ArrayChunkShapeDep, ArrayOverlapLayer, ArraySliceDep
+from dask.layers import (
+    ArrayBlockIdDep,
+    ArrayChunkShapeDep,
+    ArrayOverlapLayer,
+    ArraySliceDep,
+    ArrayValuesDep,
+)
 from dask.task_spec import DataNode, GraphNode, Task, TaskRef
+from numpy.typing import NDArray
 
+from slackwater.dask_compat.expansion.folded import Computed, Each, Graph, keys_in, unfolded
 from slackwater.dask_compat.expansion.reductions import Reduction
-from slackwater.dask_compat.expansion.templates import Column, Graph, Template, blank, make_tasks
+from slackwater.dask_compat.expansion.templates import Template, blank, make_task
 
-Keys = Sequence[tuple[Any, ...]]
-Need = Callable[[Hashable, Iterable[Hashable]], None]  # is told of keys, and of their name if known
-Expander = Callable[[Any, Keys, Need, Graph], None]  # adds a layer's tasks to the graph
+Blocks = NDArray[np.int64]  # a row for each axis, and a column for each block
+Expander = Callable[[Any, Blocks], Graph]  # gives a layer's tasks for those blocks
+Arguments = dict[Any, Any]  # a template's, by their blanks
 
 _ONLY_NUMBERS = frozenset({ArrayChunkShapeDep, ArraySliceDep})
 _OWN_PLACE = frozenset({ArrayBlockIdDep, BlockIndex})
@@ -35,41 +43,45 @@ def name_of_pattern(layer: Any) -> str | None:
     return f"overlap-{layer.token}" if type(layer) is ArrayOverlapLayer else None
 
 
-def expand(layer: Any, keys: Keys, need: Need, made: Graph) -> None:
-    _EXPANDERS[type(layer)](layer, keys, need, made)
+def expand(layer: Any, blocks: Blocks) -> Graph:
+    return _EXPANDERS[type(layer)](layer, blocks)
 
 
-def _blockwise(layer: Any, keys: Keys, need: Need, made: Graph) -> None:
-    filled = _fill(layer, keys, need)
+def _blockwise(layer: Any, blocks: Blocks) -> Graph:
+    key = layer.output, *map(Each, blocks)
+    filled = _fill(layer, key, blocks.shape[1])
     if filled is None:  # its arguments hold tasks of their own
-        own = dict(layer._cull({key[1:] for key in keys}))
-        need(None, [key for task in own.values() for key in task.dependencies])
-        made |= own
-        return
-    task, columns = filled
-    shared = sorted(task.dependencies - columns.keys(), key=str)
-    need(None, shared)
-    columns |= {key: Column(repeat(TaskRef(key))) for key in shared}
-    if (plain := _as_plain_call(task, columns)) is not None:
-        make_tasks(made, keys, task.func, plain, task.kwargs)
+        return dict(layer._cull({each[1:] for each in keys_in(key)}))
+    task, given = filled
+    shared = sorted(task.dependencies - given.keys(), key=str)
+    given |= {each: TaskRef(each) for each in shared}
+    if (plain := _as_plain_call(task, given)) is not None:
+        made = {key: make_task(key, task.func, plain, task.kwargs)}
     else:
-        make_tasks(made, keys, Template.of(task, [*columns]), [*columns.values()])
+        made = _filling(key, task, given)
+    are_dasks = {*_ONLY_NUMBERS, *_OWN_PLACE, ArrayValuesDep} >= {
+        *map(type, layer.io_deps.values())
+    }
+    return made if are_dasks and len(blocks) else unfolded({}, made)
 
 
-def _fill(layer: Any, keys: Keys, need: Need) -> tuple[Task, dict[Any, Column]] | None:
+def _filling(key: Any, task: Task, given: Arguments) -> Graph:
+    return {key: make_task(key, Template.of(task, given), tuple(given.values()))}
+
+
+def _fill(layer: Any, key: Any, count: int) -> tuple[Task, Arguments] | None:
     """The layer's task with a blank for all that differs among blocks, and what fills each."""
     from dask.array.core import concatenate_axes
 
     maps, joined_axes, fixed = _get_coord_mapping(
         layer.dims, layer.output_indices, layer.numblocks, layer.indices, layer.concatenate
     )
-    # For each index: a tuple over the keys, a list of the blocks that a task joins, or 0.
-    places = (*_places(keys), *fixed)
-    columns: dict[Any, Column] = {}
+    # For each index: a column, a list of the blocks that a task joins, or 0.
+    places = (*key[1:], *fixed)
+    given: Arguments = {}
 
     def block(name: str, place: list[Any]) -> TaskRef:
-        need(name, inputs := _zipped(len(keys), name, *place))
-        return _add(columns, Column.of_keys(inputs))
+        return _add(given, TaskRef((name, *place)))
 
     fills = {}
     for number, (source, indexes) in enumerate(layer.indices):
@@ -81,21 +93,21 @@ def _fill(layer: Any, keys: Keys, need: Need) -> tuple[Task, dict[Any, Column]] 
             continue
         place, axes = [places[at] for at in maps[number]], joined_axes[number]
         if source in layer.io_deps:
-            values = None if axes else _values(layer.io_deps[source], _zipped(len(keys), *place))
+            values = None if axes else _values(layer.io_deps[source], tuple(place), count)
             if values is None:
                 return None
-            fills[token] = _add(columns, Column(values))
+            fills[token] = _add(given, Each(values))
         elif axes and layer.concatenate:
             fills[token] = Task(
                 token, concatenate_axes, _nested(partial(block, source), place), axes
             )
         else:
             fills[token] = _nested(partial(block, source), place)
-    return layer.task.substitute(fills), columns
+    return layer.task.substitute(fills), given
 
 
-def _add(columns: dict[Any, Column], column: Column) -> TaskRef:
-    columns[(reference := blank(len(columns))).key] = column
+def _add(given: Arguments, argument: Any) -> TaskRef:
+    given[(reference := blank(len(given))).key] = argument
     return reference
 
 
@@ -107,22 +119,17 @@ def _nested(block: Callable[[list[Any]], TaskRef], place: list[Any]) -> Any:
     return block(place)
 
 
-def _zipped(count: int, *parts: Any) -> Keys:
-    """A tuple has a value for each of `count` keys, and anything else is the same for all."""
-    columns = [part if type(part) is tuple else repeat(part, count) for part in parts]
-    return list(zip(*columns, strict=True)) if parts else [()] * count
-
-
-def _values(source: Any, places: Keys) -> Sequence[Any] | None:
+def _values(source: Any, place: tuple[Any, ...], count: int) -> Sequence[Any] | None:
     if type(source) in _OWN_PLACE:
-        return places
-    values = list(map(source.get, places, places))
+        return Computed(tuple, place, count)
+    values = Computed(lambda each: source.get(each, each), place, count)
     if type(source) in _ONLY_NUMBERS:
         return values
-    return None if any(isinstance(parse_input(each), GraphNode) for each in values) else values
+    listed = list(values)
+    return None if any(isinstance(parse_input(each), GraphNode) for each in listed) else listed
 
 
-def _as_plain_call(task: Task, columns: dict[Any, Column]) -> list[Column] | None:
+def _as_plain_call(task: Task, given: Arguments) -> tuple[Any, ...] | None:
     """Its arguments, if it needs no template. A getter stays one, to be fused with slices."""
     from dask.array.optimization import GETTERS
 
@@ -131,22 +138,22 @@ def _as_plain_call(task: Task, columns: dict[Any, Column]) -> list[Column] | Non
         return None
     if Task(None, task.func, **task.kwargs).dependencies:
         return None
-    unused, plain = dict(columns), []
+    unused, plain = dict(given), []
     for argument in task.args:
         if type(argument) is TaskRef and argument.key in unused:
             plain.append(unused.pop(argument.key))
         elif type(argument) is DataNode:
             is_data = not is_getter and not isinstance(argument.value, GraphNode | TaskRef)
-            plain.append(Column(repeat(argument.value if is_data else argument)))
+            plain.append(argument.value if is_data else argument)
         else:
             return None
-    return plain
+    return tuple(plain)
 
 
-def overlap(layer: Any, keys: Keys, need: Need, made: Graph, cuts_edges: bool = False) -> None:
-    """Blocks with the same neighbours are made together.
+def overlap(layer: Any, blocks: Blocks, cuts_edges: bool = False) -> Graph:
+    """Blocks with the same neighbours are one layer.
 
-    Unless each task `cuts_edges` from its neighbours, those have Dask's keys, such as 2.1.
+    Unless each task `cuts_edges` from its neighbours, an edge has its user's place and a number.
     """
     from dask.array.core import concatenate_shaped
 
@@ -157,30 +164,29 @@ def overlap(layer: Any, keys: Keys, need: Need, made: Graph, cuts_edges: bool = 
         (before, after), last = depths[axis], layer.numblocks[axis] - 1
         return (-1,) * bool(before and at > 0) + (0,) + (1,) * bool(after and at < last)
 
-    for steps_by_axis, blocks in _alike(keys, layer.numblocks, sides).items():
-        place = _places(blocks)
-        columns: dict[Any, Column] = {}
+    made: Graph = {}
+    for steps_by_axis, place in _alike(blocks, layer.numblocks, sides):
+        given: Arguments = {}
         parts: list[Any] = []
-        for steps in product(*steps_by_axis):
-            need(layer.name, inputs := _moved(layer.name, place, steps, 1))
+        for number, steps in enumerate(product(*steps_by_axis)):
+            source = _moved(layer.name, place, steps)
             index = tuple(
                 slice(None) if not step else slice(0, after) if step > 0 else slice(-before, None)
                 for step, (before, after) in zip(steps, depths, strict=True)
             )
             if any(steps) and not cuts_edges:
-                arguments = Column.of_keys(inputs), Column(repeat(index))
-                inputs = _moved(f"getitem-{layer.token}", place, steps, 0.9)
-                make_tasks(made, inputs, operator.getitem, arguments)
-            parts.append(_add(columns, Column.of_keys(inputs)))
+                edge: Any = f"getitem-{layer.token}", *place, number
+                made[edge] = make_task(edge, operator.getitem, (source, index))
+                source = TaskRef(edge)
+            parts.append(_add(given, source))
             if any(steps) and cuts_edges:
                 parts[-1] = Task(None, operator.getitem, parts[-1], index)
         task = Task(None, concatenate_shaped, List(*parts), tuple(map(len, steps_by_axis)))
-        make_tasks(made, blocks, Template.of(task, columns), [*columns.values()])
+        made |= _filling((name_of_pattern(layer), *place), task, given)
+    return made
 
 
-def reduction(
-    layer: Reduction, keys: Keys, need: Need, made: Graph, inner: Sequence[Reduction] = ()
-) -> None:
+def reduction(layer: Reduction, blocks: Blocks, inner: Sequence[Reduction] = ()) -> Graph:
     """Each task also runs its part of the `inner` levels, which drop no axis."""
     levels = [*inner, layer]
     source, numblocks = levels[0].source, levels[0].numblocks
@@ -194,9 +200,8 @@ def reduction(
     def width(kept: int, at: int) -> int:
         return min(spans[kept], numblocks[layer.kept_axes[kept]] - at * spans[kept])
 
-    def block(columns: dict[Any, Column], starts: list[Any], steps: list[int]) -> TaskRef:
-        need(source, inputs := _moved(source, starts, steps, 1))
-        return _add(columns, Column.of_keys(inputs))
+    def block(given: Arguments, starts: list[Any], steps: list[int]) -> TaskRef:
+        return _add(given, _moved(source, starts, steps))
 
     def tree(leaf: Any, counts: list[int], depth: int, place: list[int]) -> Any:
         if not depth:
@@ -207,43 +212,39 @@ def reduction(
             steps[axis] = [*below[place[axis] * wide :][:wide]]
         return Task(None, level.function, _nested(partial(tree, leaf, counts, depth - 1), steps))
 
-    for widths, blocks in _alike(keys, layer.counts(), width).items():
+    made: Graph = {}
+    for widths, place in _alike(blocks, layer.counts(), width):
         counts = list(numblocks)
-        starts: list[Any] = [(0,) * len(blocks)] * len(counts)
-        for axis, count, along in zip(layer.kept_axes, widths, _places(blocks), strict=True):
-            counts[axis] = count
-            starts[axis] = tuple(map(operator.mul, along, repeat(span(axis))))
-        columns: dict[Any, Column] = {}
-        task = tree(partial(block, columns, starts), counts, len(levels), [0] * len(counts))
-        make_tasks(made, blocks, Template.of(task, columns), [*columns.values()])
-
-
-def _places(keys: Keys) -> list[Any]:
-    """For each index, a tuple over the keys."""
-    return [tuple(map(operator.itemgetter(at), keys)) for at in range(1, len(keys[0]))]
+        starts: list[Any] = [0] * len(counts)
+        for axis, count, along in zip(layer.kept_axes, widths, place, strict=True):
+            counts[axis], starts[axis] = count, along * span(axis)
+        given: Arguments = {}
+        task = tree(partial(block, given, starts), counts, len(levels), [0] * len(counts))
+        made |= _filling((layer.name, *place), task, given)
+    return made
 
 
 def _alike(
-    keys: Keys, counts: Sequence[int], kind: Callable[[int, int], Any]
-) -> dict[tuple[Any, ...], Keys]:
-    """Groups keys by the `kind(axis, at)` of each index, which differs only at the ends."""
-    kinds = [
-        map({0: kind(n, 0), count - 1: kind(n, count - 1)}.get, ats, repeat(kind(n, 1)))
-        for n, (count, ats) in enumerate(zip(counts, _places(keys), strict=True))
-    ]
-    groups: defaultdict[Any, list[Any]] = defaultdict(list)
-    start = 0
-    for its_kinds, run in groupby(zip(*kinds, strict=True) if kinds else [()]):
-        groups[its_kinds] += keys[start : (start := start + len(list(run)))]
-    return dict(groups)
+    blocks: Blocks, counts: Sequence[int], kind: Callable[[int, int], Any]
+) -> Iterator[tuple[tuple[Any, ...], list[Any]]]:
+    """Groups blocks by the `kind(axis, at)` of each index, which differs only at the ends.
+
+    Each group comes with its place: a column for each axis or, if it is one block, a number.
+    """
+    codes = np.zeros(blocks.shape[1], np.int64)
+    for axis, (count, along) in enumerate(zip(counts, blocks, strict=True)):
+        for end in (0, count - 1) if count > 1 else ():
+            if kind(axis, end) != kind(axis, 1 if count > 2 else 0):
+                codes[along == end] += (1 + bool(end)) * 3**axis
+    for code in set(codes.tolist()):
+        group = blocks[:, codes == code]
+        first = group[:, 0].tolist()
+        place = list(map(Each, group)) if group.shape[1] > 1 else first
+        yield tuple(map(kind, range(len(counts)), first)), place
 
 
-def _moved(name: str, place: list[Any], steps: Sequence[int], length: float) -> Keys:
-    moved = [
-        map(operator.add, along, repeat(step * length)) if step else along
-        for along, step in zip(place, steps, strict=True)
-    ]
-    return list(zip(repeat(name), *moved, strict=False))
+def _moved(name: str, place: list[Any], steps: Sequence[int]) -> TaskRef:
+    return TaskRef((name, *map(operator.add, place, steps)))
 
 
 _EXPANDERS: dict[type, Expander] = {

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterable, Iterator, Mapping
+from functools import cached_property
 from itertools import filterfalse
 from typing import Any
 
@@ -10,21 +12,66 @@ from dask.core import flatten
 from dask.task_spec import Alias, DataNode, Task, TaskRef
 
 from slackwater.dask_compat import native
-from slackwater.dask_compat.expansion.sizes import SizedTasks, chunk_bytes
-from slackwater.dask_compat.expansion.templates import Graph
+from slackwater.dask_compat.expansion.folded import (
+    Graph,
+    folding,
+    is_folded,
+    keys_in,
+    length,
+    take_layers,
+    unfolded,
+)
+from slackwater.dask_compat.expansion.rows import Rows, settled
+from slackwater.dask_compat.expansion.sizes import can_be_folded, chunk_bytes
 from slackwater.exchange.declaring import Meeting, Section
 
 
-class RenamedTasks(SizedTasks):
-    """All that a collection's `outputs` need."""
+class RenamedTasks(Mapping[Any, Any]):
+    """All that a collection's `outputs` need. Its layers are unfolded only if Dask reads them."""
 
-    outputs: list[Any]
-    outside: set[Any]  # the keys that it uses but lacks
+    def __init__(self, graph: Graph, outputs: list[Any], outside: set[Any], sizes: Any) -> None:
+        self.layers, self.tasks = take_layers(graph), graph
+        self.outputs, self.chunk_bytes = outputs, sizes
+        self.outside = outside  # the keys that it uses but lacks
+
+    def folded(self) -> Graph:
+        return self.tasks | self.layers
+
+    @cached_property
+    def unfolded(self) -> Graph:
+        return unfolded(self.tasks, self.layers)
+
+    @cached_property
+    def _rows(self) -> Rows:
+        return Rows(self.tasks, self.layers)
+
+    def __contains__(self, key: Any) -> bool:
+        return key in self._rows
+
+    def __len__(self) -> int:
+        return len(self.tasks) + sum(map(length, self.layers))
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter(self.unfolded)
+
+    def __getitem__(self, key: Any) -> Any:
+        return self.tasks[key] if key in self.tasks else self.unfolded[key]
+
+    def __reduce__(self) -> Any:
+        return RenamedTasks, (self.unfolded, self.outputs, self.outside, self.chunk_bytes)
+
+    def copy(self) -> Graph:
+        return dict(self.unfolded)
 
 
-def renamed(expr: Any) -> Graph:
+def renamed(expr: Any) -> RenamedTasks:
     """Dask nests each task in a new one, which hides an exchange, and keeps the old one too."""
-    graph = _modern(expr.expr.__dask_graph__())
+    with folding(*[expr.expr] * can_be_folded(expr.expr)):
+        graph, layers = settled(expr.expr.__dask_graph__())
+    outputs = list(flatten(expr.expr.__dask_keys__()))
+    if layers and not (all(map(graph.__contains__, outputs)) and _are_closed(graph, layers)):
+        graph, layers = unfolded(graph, layers), {}
+    graph = graph | layers if layers else _modern(graph)
     names: dict[Any, Any] = {}
     keys: Graph = {}
     for key in graph:
@@ -33,21 +80,25 @@ def renamed(expr: Any) -> Graph:
             keys[key] = (name,) + key[1:]  # noqa: RUF005
         else:
             keys[key] = expr._modify_keys(key)
+    own, in_layers, outside = list(keys.values()), {key[0] for key in layers}, set()
+
+    def note(needs: Iterable[Any]) -> None:
+        for key in list(filterfalse(keys.__contains__, needs)):
+            if type(key) is tuple and key and (key[0] in in_layers or is_folded(key)):
+                keys[key] = (names[key[0]],) + key[1:]  # noqa: RUF005
+            else:
+                outside.add(key)
 
     def nested(node: Any) -> Any:
-        needs = [node.key] if isinstance(node, TaskRef) else node.dependencies
-        made.outside.update(filterfalse(keys.__contains__, needs))
+        note([node.key] if isinstance(node, TaskRef) else node.dependencies)
         return node.substitute(keys)
 
-    rename, made, sizes = native.builtin("rename_task"), RenamedTasks(), chunk_bytes(expr.expr)
-    made.outputs = [keys[key] for key in flatten(expr.expr.__dask_keys__()) if key in keys]
-    made.outside = set()
-    made.chunk_bytes = {expr._modify_keys(name): size for name, size in sizes.items()}
-    for key, node in zip(keys.values(), graph.values(), strict=True):
+    rename, made = native.builtin("rename_task"), dict[Any, Any]()
+    for key, node in zip(own, graph.values(), strict=True):
         if type(node) is Task and not node.kwargs:
             made[key] = rename(key, node, keys, nested)
             continue
-        made.outside.update(filterfalse(keys.__contains__, node.dependencies))
+        note(node.dependencies)
         if type(node) is Alias and node.target != node.key and node.target in keys:
             made[key] = Alias(key, keys[node.target])
         elif type(node) is DataNode and type(node.value) is tuple:  # such as a take's index
@@ -56,7 +107,15 @@ def renamed(expr: Any) -> Graph:
             made[key] = node.substitute(keys, key=key)
         else:
             made[key] = Task(key, expr._identity, node.substitute(keys))
-    return made
+    sizes = {expr._modify_keys(name): size for name, size in chunk_bytes(expr.expr).items()}
+    return RenamedTasks(made, [keys[key] for key in outputs if key in keys], outside, sizes)
+
+
+def _are_closed(graph: Graph, layers: Graph) -> bool:
+    """Whether the graph has all that its layers take, so that one name does for all their rows."""
+    names = {key[0] for key in layers}
+    needs = (key for task in layers.values() for key in task.dependencies if is_folded(key))
+    return all(all(map(graph.__contains__, keys_in(key))) for key in needs if key[0] not in names)
 
 
 def _modern(graph: Graph) -> Graph:

@@ -43,6 +43,13 @@ def layered_parts(expr: Any) -> Iterator[Any]:
                 stack += part.operands
 
 
+def can_be_folded(expr: Any) -> bool:
+    """Not if a user's own optimiser might read the layers that Dask's has given."""
+    optimisers = (part.low_level_optimizer for part in layered_parts(expr))
+    modules = (getattr(each, "__module__", "") for each in optimisers if each is not None)
+    return all(str(each).startswith(("dask.", "slackwater.")) for each in modules)
+
+
 def chunk_bytes(expr: Any) -> dict[str, float]:
     """The bytes in the mean chunk of each array in an expression, by the array's name."""
     found: dict[str, float] = {}
@@ -50,8 +57,7 @@ def chunk_bytes(expr: Any) -> dict[str, float]:
     for part in layered_parts(expr):
         for name, layer in part.hlg.layers.items():
             notes = layer.collection_annotations or {}
-            if isinstance(tasks := vars(layer).get("mapping"), SizedTasks):
-                found |= tasks.chunk_bytes
+            found |= getattr(vars(layer).get("mapping"), "chunk_bytes", {})
             if "chunks" not in notes or notes["dtype"].hasobject:
                 continue
             shape = [sum(axis) / len(axis) for axis in notes["chunks"]]

@@ -1,4 +1,4 @@
-/* Makes Tasks: of a call that is written as a tuple (see `modernise` in graph/nodes.py), and for
+/* Makes Tasks: of a call that is written as a tuple (see dask_compat/legacy.py), and for
    dask_compat/expansion. Parts that hold only plain values can be in no cycle, so the collector is
    told to pass them by. That leaves it one object in five to walk. */
 

@@ -9,9 +9,13 @@ from itertools import accumulate
 from typing import Any
 
 import numpy as np
+from dask.task_spec import DataNode, GraphNode, TaskRef
+from numpy.typing import NDArray
 
-from slackwater.dask_compat.expansion.folded import Each, length
-from slackwater.graph.edges import Numbers
+from slackwater.dask_compat.expansion.folded import Each, Graph, length, take_layers, unfolded
+from slackwater.dask_compat.legacy import modernise
+
+Numbers = NDArray[np.int32]
 
 _WHOLE = int, np.integer
 
@@ -72,3 +76,19 @@ class Rows:
 def _indexes(key: Any) -> tuple[Any, ...]:
     axes = (each.numbers() if type(each) is Each else np.int64(each) for each in key[1:])
     return tuple(np.broadcast_arrays(*axes))
+
+
+def settled(graph: Graph) -> tuple[Graph, Graph]:
+    """A graph's own tasks, and its folded layers. If it has any, no key is in both.
+
+    Only the keys tell a legacy tuple's references from its data, so those are then converted.
+    """
+    if not (layers := take_layers(graph)):
+        return graph, layers
+    if (rows := Rows(graph, layers)).repeat_a_key():
+        return unfolded(graph, layers), {}
+    for key, node in graph.items():
+        if not isinstance(node, GraphNode):
+            node = modernise(node, rows)
+            graph[key] = node if isinstance(node, GraphNode | TaskRef) else DataNode(key, node)
+    return graph, layers
