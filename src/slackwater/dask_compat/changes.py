@@ -33,6 +33,7 @@ def install() -> None:
     after_import("dask", marks.install)
     after_import("dask._expr", expansion.install_for_expressions)
     after_import("dask.array.optimization", expansion.install_for_arrays)
+    after_import("dask.array._shuffle", expansion.install_for_takes)
     after_import("dask.array._reductions_generic", expansion.install_for_reductions)
     after_import("dask.array.core", mapped_files.install)
     after_import("dask.array.core", array_locks.install)

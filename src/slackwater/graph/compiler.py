@@ -97,11 +97,11 @@ def compile_graph(
             topology = Topology({**graph, **own}, keys, known, layers)
         stands_apart = _stands_apart(topology, varies, by_key)
         if is_layered and (inlined := transposes.inlined(topology, stands_apart)):
-            topology = topology.changed(inlined, keys, known)
+            topology = topology.changed(inlined)
         sized, sizes = topology, node_bytes(topology, chunks) if chunks else None
         if sizes is not None and not (by_key or varies):
             inlined = slices.inlined(topology, sizes, chunks, survey)
-            topology = topology.changed(inlined, keys, known) if inlined else topology
+            topology = topology.changed(inlined) if inlined else topology
         if of_kind(topology, Meeting):
             try:
                 plan = Plan(topology, survey, _stands_apart(topology, varies, by_key))

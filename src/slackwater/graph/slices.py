@@ -12,19 +12,23 @@ from __future__ import annotations
 
 import sys
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Hashable, Iterator, Mapping
 from dataclasses import dataclass
+from itertools import islice
 from math import prod
 from typing import Any
 
 import numpy as np
 from dask.task_spec import Alias, DataNode, Task, TaskRef
 
+from slackwater.dask_compat.expansion.folded import folds, is_folded
 from slackwater.dask_compat.expansion.sizes import ChunkBytes
 from slackwater.dask_compat.private import slicing_functions
+from slackwater.graph.edges import compact
 from slackwater.graph.grids import Survey
+from slackwater.graph.nodes import Reader
 from slackwater.graph.ordering import Sizes
-from slackwater.graph.topology import Topology
+from slackwater.graph.topology import Change, Topology
 
 SPREAD = 4  # times a block's bytes, at least, are sliced from it
 MOST_MOVED = 2  # times the slices' bytes, if every user had to fetch the whole block
@@ -46,14 +50,14 @@ class _Slice:
 
 def inlined(
     topology: Topology, sizes: Sizes, chunks: Mapping[str, float], survey: Survey
-) -> dict[int, Any]:
+) -> list[Change]:
     """The users of such slices, with those inside."""
     if "dask.array" not in sys.modules or not (slices := _Finder(topology, sizes, chunks).found):
-        return {}
+        return []
     inlining = _Inlining(topology, slices)
     inlining.choose_spread(survey)
     inlining.choose_largest(sizes)
-    return inlining.users()
+    return list(inlining.changes())
 
 
 class _Finder:
@@ -62,6 +66,7 @@ class _Finder:
     def __init__(self, topology: Topology, sizes: Sizes, chunks: Mapping[str, float]) -> None:
         self._topology, self._chunks = topology, chunks
         self.found: dict[int, _Slice] = {}
+        self._latest: tuple[Any, Shape | None, float] = None, None, 0
         if topology.reader.functions.keys().isdisjoint(ids := set(map(id, slicing_functions()))):
             return
         edges = topology.edges
@@ -80,16 +85,24 @@ class _Finder:
             self._find(node, DEEPEST)
 
     def _find(self, node: int, depth: int) -> _Slice | None:
-        if not depth or (index := index_of(self._topology, node)) is None:
+        if not depth:
             return None
         if (source := self._sources[node]) in self._sources:
             outer = self._find(source, depth - 1)
         else:
             outer = self._block(source)
-        if outer is None or (shape := _sliced(outer.shape, index)) is None or not prod(shape):
+        if outer is None:
             return None
-        size = outer.size * prod(shape) / prod(outer.shape)
-        found = self.found[node] = _Slice(source, outer.block, shape, size, outer.whole)
+        if (cut := (id(self._topology.nodes[node]), outer.shape)) != self._latest[0]:
+            index = index_of(self._topology, node)  # the next rows of its layer have it too
+            shape = None if index is None else _sliced(outer.shape, index)
+            self._latest = cut, shape, 0 if shape is None else prod(shape) / prod(outer.shape)
+        _, shape, share = self._latest
+        if shape is None or not share:
+            return None
+        found = self.found[node] = _Slice(
+            source, outer.block, shape, outer.size * share, outer.whole
+        )
         return found
 
     def _block(self, node: int) -> _Slice | None:
@@ -103,11 +116,11 @@ class _Finder:
 
 def index_of(topology: Topology, node: int) -> tuple[Any, ...] | None:
     """None unless it is one of Dask's slices or takes of a block."""
-    task, (getitem, take) = topology.task(node), slicing_functions()
+    task, (getitem, take) = topology.nodes[node], slicing_functions()
     if type(task) is not Task or task.kwargs or len(task.args) != 2:
         return None
     block, index = task.args
-    if type(index) is TaskRef:
+    if type(index) is TaskRef and not is_folded(index.key):
         index = topology.constants.get(topology.number(index.key))
     elif type(index) is DataNode:
         index = index.value
@@ -196,20 +209,51 @@ class _Inlining:
         if fits and stored not in inputs and stored not in others:
             self.chosen[user][node] = stored
 
-    def users(self) -> dict[int, Any]:
-        """Slices that have no user left are culled with the rest."""
-        topology, changed = self._topology, {}
-        for user, own in self.chosen.items():
-            task, nested = topology.task(user), {}
-            for key in task.dependencies:
-                if (node := int(topology.target[topology.number(key)])) in own:
-                    nested[key] = self._nested(node, own[node])
-            changed[user] = task.substitute(nested)
-        return changed
+    def changes(self) -> Iterator[Change]:
+        """Slices that have no user left are culled with the rest.
 
-    def _nested(self, node: int, stored: int) -> Any:
-        key: Any = self._topology.key(node)
-        if node == stored:
-            return TaskRef(key)
-        task = self._topology.task(node)
-        return Task(key, task.func, self._nested(self._slices[node].source, stored), task.args[1])
+        Rows of one layer that take their slices from the same layers stay folded.
+        """
+        topology = self._topology
+        alike: defaultdict[Hashable, list[list[int]]] = defaultdict(list)
+        firsts = compact(topology.firsts(np.arange(len(topology.nodes))))
+        for user, own in self.chosen.items():
+            paths = [
+                (place, self._path(node, own[node]))
+                for place, node in enumerate(topology.references_of(user))
+                if node in own
+            ]
+            numbers = [user, *(each for _, path in paths for each in path)]
+            shape = (
+                *((place, len(path)) for place, path in paths),
+                *map(firsts.__getitem__, numbers),
+            )
+            alike[shape[: len(paths)], shape].append(numbers)
+        for (places, _), rows in alike.items():
+            if folds(len(rows)) and all(map(topology.is_row, rows[0])):
+                numbers = np.array(rows, np.int32).T
+                yield numbers[0], *_with_inside(places, map(topology.layer_of, numbers))
+                continue
+            for row in rows:
+                yield (
+                    row[0],
+                    *_with_inside(places, ((topology.key(n), topology.task(n)) for n in row)),
+                )
+
+    def _path(self, node: int, stored: int) -> list[int]:
+        return [] if node == stored else [node, *self._path(self._slices[node].source, stored)]
+
+
+def _with_inside(places: Any, tasks: Iterator[tuple[Any, Task]]) -> tuple[Any, Task]:
+    """The first of `tasks` with the others inside. For some of its references, by their order,
+    `places` says how many of those follow, each of which slices the next."""
+    key, user = next(tasks)
+    keys: list[Hashable] = []
+    Reader().references(user, keys)
+    nested = {}
+    for place, depth in places:
+        *outer, (_, inner) = islice(tasks, depth)
+        for _, each in reversed(outer):
+            inner = Task(each.key, each.func, inner, each.args[1])
+        nested[keys[place]] = inner
+    return key, user.substitute(nested)

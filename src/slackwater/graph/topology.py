@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
 from itertools import chain, compress, pairwise
 from typing import Any
@@ -23,6 +23,8 @@ from slackwater.graph.nodes import Reader, is_plain_call
 
 READ_AT_ONCE = 1 << 12  # nodes, after which other threads get the interpreter
 
+Change = tuple[Any, Hashable, Any]  # a node's number or some rows', their key, and their new task
+
 
 class Topology:
     """The part of a graph that `wanted` needs.
@@ -42,7 +44,7 @@ class Topology:
         layers: Graph | None = None,
     ) -> None:
         self.layers = layers = layers or {}
-        self._rows = Rows(graph, layers)
+        self._rows, self._asked_for = Rows(graph, layers), (wanted, known)
         self.keys = list(graph)
         self.nodes = list(graph.values())
         self._given = len(self.keys)  # then come the layers' rows, and the keys that are absent
@@ -55,6 +57,7 @@ class Topology:
         for at in range(0, self._given, READ_AT_ONCE):
             self._in_table("add_keys", at, min(at + READ_AT_ONCE, self._given))
         self.reader = Reader()
+        self._counts: dict[int, int] = {}  # see `references_of`
         self.constants: dict[int, Any] = {}
         self._aliases: dict[int, Hashable] = {}
         self._absent: list[int] = []
@@ -115,17 +118,34 @@ class Topology:
         """Its tasks that are no rows."""
         return dict(zip(self.keys[: self._given], self.nodes, strict=False))
 
-    def changed(
-        self, tasks: Mapping[int, Any], wanted: Sequence[Hashable], known: Mapping[Hashable, Handle]
-    ) -> Topology:
-        """With other tasks for some nodes. The layers that have any of those are unfolded."""
-        opened = {self.keys[number] for number in tasks if self.is_row(number)}
-        layers = dict(self.layers)
-        graph = self.graph() | folded.unfolded(
-            {}, {k: layers.pop(k) for k in self.layers if k in opened}
-        )
-        graph.update((self.key(number), task) for number, task in tasks.items())
-        return Topology(graph, wanted, known, layers)
+    def changed(self, changes: Iterable[Change]) -> Topology:
+        """With other tasks for some of its nodes."""
+        graph, layers = self.graph(), Graph()
+        is_changed = np.zeros(len(self.nodes), np.bool_)
+        for numbers, key, task in changes:
+            is_changed[numbers] = True
+            (layers if folded.is_folded(key) else graph)[key] = task
+        for (key, task), span in zip(self.layers.items(), self.spans, strict=True):
+            if len(rest := np.flatnonzero(~is_changed[span.start : span.stop])):
+                is_whole = len(rest) == len(span)
+                layers.update([(key, task) if is_whole else folded.rows_of(key, task, rest)])
+        return Topology(graph, *self._asked_for, layers)
+
+    def references_of(self, number: int) -> list[int]:
+        """The nodes that it refers to, in the order of a `Reader`."""
+        if (count := self._counts.get(id(node := self.nodes[number]))) is None:
+            self.reader.references(node, keys := list[Hashable]())
+            if self.starts[number] < 0:
+                keys = [
+                    folded.key_at(each, self.rows[number]) if self.layers else each for each in keys
+                ]
+                return self.target[list(map(self.number, keys))].tolist()  # type: ignore[no-any-return]
+            count = self._counts[id(node)] = len(keys)
+        return self.references[(start := self.starts[number]) : start + count].tolist()
+
+    def layer_of(self, numbers: Numbers) -> tuple[Any, Any]:
+        """The key and task of a layer of these rows, which are all in one layer now."""
+        return folded.rows_of(self.keys[numbers[0]], self.nodes[numbers[0]], self.rows[numbers])
 
     def entries(self) -> Iterator[tuple[int, Any]]:
         """Each task and each layer, with its number or its first row's."""

@@ -12,13 +12,13 @@ import numpy as np
 from dask.task_spec import Task
 
 from slackwater.dask_compat.expansion.templates import Template
-from slackwater.graph.topology import Topology
+from slackwater.graph.topology import Change, Topology
 
 
-def inlined(topology: Topology, stands_apart: Callable[[int], bool]) -> dict[int, Any]:
+def inlined(topology: Topology, stands_apart: Callable[[int], bool]) -> list[Change]:
     """The users of such transposes, with those inside."""
     if not (functions := {id(each) for each in topology.functions if _transposes(each)}):
-        return {}
+        return []
     edges = topology.edges
     is_view = topology.by_node(lambda each: id(getattr(each, "func", None)) in functions) > 0
     is_view &= edges.reversed().uses() == 1
@@ -34,7 +34,7 @@ def inlined(topology: Topology, stands_apart: Callable[[int], bool]) -> dict[int
         if type(task) is Task and not stands_apart(view):
             names = (e for e in task.dependencies if topology.target[topology.number(e)] == view)
             changed[user] = task.substitute(dict.fromkeys(names, topology.task(view)))
-    return changed
+    return [(user, topology.key(user), task) for user, task in changed.items()]
 
 
 def _transposes(function: Any) -> bool:

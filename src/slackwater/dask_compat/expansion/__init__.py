@@ -19,6 +19,7 @@ from dask.utils import ensure_dict
 
 from slackwater.dask_compat.diverting import divert
 from slackwater.dask_compat.exchanges.switch import is_on
+from slackwater.dask_compat.expansion import takes
 from slackwater.dask_compat.expansion.culling import is_known, needed_tasks
 from slackwater.dask_compat.expansion.fusing import fuse_roots, fuse_slices
 from slackwater.dask_compat.expansion.joining import joined
@@ -69,6 +70,10 @@ def install_for_arrays(module: Any) -> None:
 
 def install_for_reductions(module: Any) -> None:
     divert(module.partial_reduce, partial_reduce)
+
+
+def install_for_takes(module: Any) -> None:
+    divert(module._shuffle, takes.shuffle)
 
 
 def install_for_expressions(module: Any) -> None:

@@ -8,9 +8,11 @@ See journal/folded-layers.md.
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from abc import abstractmethod
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
+from functools import cached_property
 from itertools import islice, repeat
 from typing import Any, NoReturn
 
@@ -81,16 +83,37 @@ class Computed(Sequence[Any]):
     """A column whose values take no memory: each is a function of that row of other columns."""
 
     def __init__(self, function: Callable[[tuple[Any, ...]], Any], key: Any, count: int) -> None:
-        self._function, self._key, self._count = function, key, count
+        self.function, self.key, self._count = function, key, count
 
     def __len__(self) -> int:
         return self._count
 
     def __getitem__(self, row: Any) -> Any:
-        return self._function(key_at(self._key, row))
+        return self.function(key_at(self.key, row))
 
     def __iter__(self) -> Iterator[Any]:
         return map(self.__getitem__, range(self._count))
+
+
+class Unfolding(Mapping[Any, Any]):
+    """Folded layers as a part of a collection. Their tasks are made only if Dask reads them."""
+
+    @abstractmethod
+    def folded(self) -> Graph:
+        """A new dict of its own tasks and its layers."""
+
+    @cached_property
+    def unfolded(self) -> Graph:
+        return unfolded(graph := self.folded(), take_layers(graph))
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter(self.unfolded)
+
+    def __getitem__(self, key: Any) -> Any:
+        return self.unfolded[key]
+
+    def copy(self) -> Graph:
+        return dict(self.unfolded)
 
 
 @contextmanager
@@ -158,18 +181,44 @@ def key_at(key: Any, row: int) -> Any:
     return tuple([each.values[row] if type(each) is Each else each for each in key])
 
 
-def task_at(node: Any, row: int, value: Callable[[Any], Any] | None = None) -> Any:
-    """One task of a folded layer. `value` gives what to put in place of a column's."""
+def task_at(node: Any, row: int, value: Callable[[Each], Any] | None = None) -> Any:
+    """One task of a folded layer. `value` gives what to put in place of an argument's column."""
+    return _replaced(node, lambda key: key_at(key, row), value or (lambda each: each.values[row]))
+
+
+def rows_of(key: Any, task: Task, rows: NDArray[np.integer]) -> tuple[Any, Task]:
+    """The key and task of a layer that has only those rows, in that order."""
+    picked: dict[Each, Each] = {}
+
+    def column(each: Any) -> Any:
+        if type(each) is not Each:
+            return each
+        if each not in picked:
+            if type(values := each.values) is Computed:
+                picked[each] = Each(Computed(values.function, in_key(values.key), len(rows)))
+            elif type(values) in (range, memoryview):
+                picked[each] = Each(each.numbers()[rows])
+            else:
+                picked[each] = Each([values[row] for row in rows.tolist()])
+        return picked[each]
+
+    def in_key(key: Any) -> Any:
+        return tuple(map(column, key)) if is_folded(key) else key
+
+    return in_key(key), _replaced(task, in_key, column)
+
+
+def _replaced(node: Any, in_key: Callable[[Any], Any], column: Callable[[Each], Any]) -> Any:
     kind = type(node)
     if kind is Each:
-        return node.values[row] if value is None else value(node)
+        return column(node)
     if kind is TaskRef or kind is Alias:
-        return TaskRef(key_at(node.key if kind is TaskRef else node.target, row))
+        return TaskRef(in_key(node.key if kind is TaskRef else node.target))
     if not (isinstance(node, Task) and (is_folded(node.key) or _varies(node))):
         return node
-    args = [task_at(each, row, value) for each in node.args]
-    kwargs = {name: task_at(each, row, value) for name, each in node.kwargs.items()}
-    return with_arguments(node, key_at(node.key, row), args, kwargs)
+    args = [_replaced(each, in_key, column) for each in node.args]
+    kwargs = {name: _replaced(each, in_key, column) for name, each in node.kwargs.items()}
+    return with_arguments(node, in_key(node.key), args, kwargs)
 
 
 def with_arguments(task: Task, key: Any, args: Sequence[Any], kwargs: dict[str, Any]) -> Task:

@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 from dask._task_spec import List, parse_input
 from dask.blockwise import BlockIndex, Blockwise, _get_coord_mapping, blockwise_token
+from dask.highlevelgraph import MaterializedLayer
 from dask.layers import (
     ArrayBlockIdDep,
     ArrayChunkShapeDep,
@@ -24,6 +25,7 @@ from numpy.typing import NDArray
 
 from slackwater.dask_compat.expansion.folded import Computed, Each, Graph, keys_in, unfolded
 from slackwater.dask_compat.expansion.reductions import Reduction
+from slackwater.dask_compat.expansion.takes import Take
 from slackwater.dask_compat.expansion.templates import Template, blank, make_task
 
 Blocks = NDArray[np.int64]  # a row for each axis, and a column for each block
@@ -40,6 +42,8 @@ def name_of_pattern(layer: Any) -> str | None:
         return layer.output
     if type(layer) is Reduction:
         return layer.name
+    if type(layer) is MaterializedLayer and type(layer.mapping) is Take:
+        return layer.mapping.name
     return f"overlap-{layer.token}" if type(layer) is ArrayOverlapLayer else None
 
 
@@ -251,4 +255,5 @@ _EXPANDERS: dict[type, Expander] = {
     Blockwise: _blockwise,
     ArrayOverlapLayer: overlap,
     Reduction: reduction,
+    MaterializedLayer: lambda layer, blocks: layer.mapping.expand(blocks),
 }

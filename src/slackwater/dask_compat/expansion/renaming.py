@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable
 from functools import cached_property
 from itertools import filterfalse
 from typing import Any
@@ -14,6 +14,7 @@ from dask.task_spec import Alias, DataNode, Task, TaskRef
 from slackwater.dask_compat import native
 from slackwater.dask_compat.expansion.folded import (
     Graph,
+    Unfolding,
     folding,
     is_folded,
     keys_in,
@@ -26,8 +27,8 @@ from slackwater.dask_compat.expansion.sizes import can_be_folded, chunk_bytes
 from slackwater.exchange.declaring import Meeting, Section
 
 
-class RenamedTasks(Mapping[Any, Any]):
-    """All that a collection's `outputs` need. Its layers are unfolded only if Dask reads them."""
+class RenamedTasks(Unfolding):
+    """All that a collection's `outputs` need."""
 
     def __init__(self, graph: Graph, outputs: list[Any], outside: set[Any], sizes: Any) -> None:
         self.layers, self.tasks = take_layers(graph), graph
@@ -36,10 +37,6 @@ class RenamedTasks(Mapping[Any, Any]):
 
     def folded(self) -> Graph:
         return self.tasks | self.layers
-
-    @cached_property
-    def unfolded(self) -> Graph:
-        return unfolded(self.tasks, self.layers)
 
     @cached_property
     def _rows(self) -> Rows:
@@ -51,17 +48,8 @@ class RenamedTasks(Mapping[Any, Any]):
     def __len__(self) -> int:
         return len(self.tasks) + sum(map(length, self.layers))
 
-    def __iter__(self) -> Iterator[Any]:
-        return iter(self.unfolded)
-
-    def __getitem__(self, key: Any) -> Any:
-        return self.tasks[key] if key in self.tasks else self.unfolded[key]
-
     def __reduce__(self) -> Any:
         return RenamedTasks, (self.unfolded, self.outputs, self.outside, self.chunk_bytes)
-
-    def copy(self) -> Graph:
-        return dict(self.unfolded)
 
 
 def renamed(expr: Any) -> RenamedTasks:

@@ -11,7 +11,7 @@ from dask.blockwise import Blockwise
 
 from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.exchanges.switch import is_for_us
-from slackwater.dask_compat.expansion.renaming import RenamedTasks
+from slackwater.dask_compat.expansion.folded import Unfolding
 from slackwater.dask_compat.marks import Mark, Marked, current_mark
 from slackwater.dask_compat.writing.arguments import Finder, calls_in
 from slackwater.system.imports import imported
@@ -50,7 +50,7 @@ def _read_by(array: Any, finder: Finder) -> Iterator[Any]:
             yield from getattr(layer.task, "args", ())
         elif layer.is_materialized():
             tasks = vars(layer).get("mapping")
-            for node in (tasks.folded() if type(tasks) is RenamedTasks else layer).values():
+            for node in (tasks.folded() if isinstance(tasks, Unfolding) else layer).values():
                 for _, args in calls_in(node, {}):
                     yield from finder.within(args)
 
