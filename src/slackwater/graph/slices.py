@@ -13,18 +13,18 @@ from __future__ import annotations
 import sys
 from collections import defaultdict
 from collections.abc import Hashable, Iterator, Mapping
-from dataclasses import dataclass
-from itertools import islice
+from itertools import groupby, islice, pairwise
 from math import prod
+from operator import itemgetter
 from typing import Any
 
 import numpy as np
 from dask.task_spec import Alias, DataNode, Task, TaskRef
 
-from slackwater.dask_compat.expansion.folded import folds, is_folded
+from slackwater.dask_compat.expansion.folded import Each, folds, is_folded
 from slackwater.dask_compat.expansion.sizes import ChunkBytes
 from slackwater.dask_compat.private import slicing_functions
-from slackwater.graph.edges import compact
+from slackwater.graph.edges import Edges, Numbers, compact
 from slackwater.graph.grids import Survey
 from slackwater.graph.nodes import Reader
 from slackwater.graph.ordering import Sizes
@@ -39,20 +39,15 @@ MOST_INPUTS = 16  # of a user
 Shape = tuple[int, ...]
 
 
-@dataclass(slots=True)
-class _Slice:
-    source: int
-    block: int  # the first of its sources that is no slice
-    shape: Shape
-    size: float
-    whole: float  # the block's bytes
-
-
 def inlined(
     topology: Topology, sizes: Sizes, chunks: Mapping[str, float], survey: Survey
 ) -> list[Change]:
     """The users of such slices, with those inside."""
-    if "dask.array" not in sys.modules or not (slices := _Finder(topology, sizes, chunks).found):
+    if "dask.array" not in sys.modules:
+        return []
+    if topology.reader.functions.keys().isdisjoint(map(id, slicing_functions())):
+        return []
+    if not (slices := _Slices(topology, sizes, chunks)).is_slice.any():
         return []
     inlining = _Inlining(topology, slices)
     inlining.choose_spread(survey)
@@ -60,58 +55,85 @@ def inlined(
     return list(inlining.changes())
 
 
-class _Finder:
-    """Finds the slices whose shapes are known."""
+class _Slices:
+    """Finds the slices whose shapes are known. Its arrays are by node, and have blocks too."""
 
     def __init__(self, topology: Topology, sizes: Sizes, chunks: Mapping[str, float]) -> None:
-        self._topology, self._chunks = topology, chunks
-        self.found: dict[int, _Slice] = {}
-        self._latest: tuple[Any, Shape | None, float] = None, None, 0
-        if topology.reader.functions.keys().isdisjoint(ids := set(map(id, slicing_functions()))):
-            return
-        edges = topology.edges
-        edges = edges.where(edges.reversed().uses()[edges.owners] == 1)
-        whole = sizes[edges.needed]
-        made = np.bincount(edges.needed, sizes[edges.owners], edges.size)[edges.needed]
-        edges = edges.where(~(2 * made < whole))  # as with halos, of which there are many
-        self._sources = {
-            node: source
-            for node, source in zip(edges.owners.tolist(), edges.needed.tolist(), strict=True)
-            if id(getattr(topology.nodes[node], "func", None)) in ids
-        }
-        for node in topology.outputs.tolist():
-            self._sources.pop(node, None)
-        for node in self._sources:
-            self._find(node, DEEPEST)
+        self._topology, count = topology, len(topology.nodes)
+        self._shapes: dict[Shape, int] = {}  # numbered
+        self._shape = np.full(count, -1, np.int32)
+        self.is_slice = np.zeros(count, np.bool_)
+        self.source = np.full(count, -1, np.int32)
+        self.block = np.arange(count, dtype=np.int32)  # the first of its sources that is no slice
+        self.size = np.zeros(count)
+        edges, ids = topology.edges, set(map(id, slicing_functions()))
+        edges = edges.where(edges.at_owners(edges.reversed().uses() == 1))
+        made = np.bincount(edges.needed, edges.at_owners(sizes), count)
+        edges = edges.where(~edges.at_needed(2 * made < sizes))  # as with the many halos
+        may_be = topology.by_node(lambda node: id(getattr(node, "func", None)) in ids) > 0
+        may_be[topology.outputs] = False
+        edges = edges.where(edges.at_owners(may_be))
+        self.source[edges.owners] = edges.needed
+        self._measure(np.unique(edges.needed[self.source[edges.needed] < 0]), chunks)
+        for _ in range(DEEPEST):
+            is_next = edges.at_needed(self._shape >= 0)
+            self._cut(edges.where(is_next))
+            edges = edges.where(~is_next)
 
-    def _find(self, node: int, depth: int) -> _Slice | None:
-        if not depth:
-            return None
-        if (source := self._sources[node]) in self._sources:
-            outer = self._find(source, depth - 1)
-        else:
-            outer = self._block(source)
-        if outer is None:
-            return None
-        if (cut := (id(self._topology.nodes[node]), outer.shape)) != self._latest[0]:
-            index = index_of(self._topology, node)  # the next rows of its layer have it too
-            shape = None if index is None else _sliced(outer.shape, index)
-            self._latest = cut, shape, 0 if shape is None else prod(shape) / prod(outer.shape)
-        _, shape, share = self._latest
-        if shape is None or not share:
-            return None
-        found = self.found[node] = _Slice(
-            source, outer.block, shape, outer.size * share, outer.whole
+    def whole(self, nodes: Numbers) -> Sizes:
+        """The bytes of their blocks."""
+        return self.size[self.block[nodes]]
+
+    def _measure(self, blocks: Numbers, chunks: Mapping[str, float]) -> None:
+        topology = self._topology
+        firsts = topology.firsts(blocks)
+        ends = [*np.flatnonzero(np.diff(firsts, prepend=-1)).tolist(), len(blocks)]
+        for start, stop in pairwise(ends):
+            key = topology.keys[blocks[start]]
+            array = chunks.get(key[0]) if type(key) is tuple and key else None
+            if not isinstance(array, ChunkBytes):
+                continue
+            groups: Any = [(blocks[start], blocks[start])]
+            if stop > start + 1 and len(key) == 1 + len(array.chunks):
+                groups = _by_shape(
+                    array, topology.layer_of(blocks[start:stop])[0], blocks[start:stop]
+                )
+            for one, alike in groups:
+                if (shape := array.shape_of(topology.key(one))) and prod(shape) > 0:
+                    self._shape[alike] = self._shapes.setdefault(shape, len(self._shapes))
+                    self.size[alike] = prod(shape) * array.itemsize
+
+    def _cut(self, edges: Edges) -> None:
+        """Each of their owners slices a value whose shape is known."""
+        shapes, nodes = list(self._shapes), edges.owners
+        kinds = self._topology.firsts(nodes) * np.int64(len(shapes)) + self._shape[edges.needed]
+        kinds, kind_of = np.unique(kinds, return_inverse=True)
+        found = np.full((len(kinds), 2), -1.0)  # a shape's number, and its share of the source
+        for at, kind in enumerate(kinds.tolist()):
+            first, outer = divmod(kind, len(shapes))
+            index = index_of(self._topology, first)
+            shape = None if index is None else _sliced(shapes[outer], index)
+            if shape is not None and prod(shape):
+                number = self._shapes.setdefault(shape, len(self._shapes))
+                found[at] = number, prod(shape) / prod(shapes[outer])
+        self._shape[nodes], shares = found[kind_of].T
+        self.is_slice[nodes] = shares > 0
+        self.block[nodes], self.size[nodes] = (
+            self.block[edges.needed],
+            self.size[edges.needed] * shares,
         )
-        return found
 
-    def _block(self, node: int) -> _Slice | None:
-        key: Any = self._topology.key(node)
-        array = self._chunks.get(key[0]) if type(key) is tuple and key else None
-        if not isinstance(array, ChunkBytes) or not (shape := array.shape_of(key)):
-            return None
-        size = prod(shape) * array.itemsize
-        return _Slice(node, node, shape, size, size) if size > 0 else None
+
+def _by_shape(array: ChunkBytes, key: Any, blocks: Numbers) -> Iterator[tuple[int, Numbers]]:
+    """The blocks of a folded key that have each shape, after one of them."""
+    kinds = np.zeros(len(blocks), np.int64)
+    for lengths, index in zip(array.chunks, key[1:], strict=True):
+        if type(index) is Each:
+            distinct, kind_of = np.unique(lengths, return_inverse=True)
+            kinds = kinds * len(distinct) + kind_of[index.numbers()]
+    order = np.argsort(kinds, kind="stable")
+    for alike in np.split(blocks[order], np.flatnonzero(np.diff(kinds[order])) + 1):
+        yield alike[0], alike
 
 
 def index_of(topology: Topology, node: int) -> tuple[Any, ...] | None:
@@ -151,63 +173,66 @@ def _sliced(shape: Shape, index: tuple[Any, ...]) -> Shape | None:
 
 
 class _Inlining:
-    def __init__(self, topology: Topology, slices: dict[int, _Slice]) -> None:
-        self._topology, self._slices = topology, slices
-        self._user_starts, self._all_users = topology.edges.reversed().by_owner()
-        self._starts, self._all_inputs = topology.edges.by_owner()
-        # For each user: the slices that it takes itself, and the stored result that each is of.
-        self.chosen: defaultdict[int, dict[int, int]] = defaultdict(dict)
-
-    def _users(self, node: int) -> Any:
-        return self._all_users[self._user_starts[node] : self._user_starts[node + 1]]
-
-    def _inputs(self, node: int) -> Any:
-        return self._all_inputs[self._starts[node] : self._starts[node + 1]]
+    def __init__(self, topology: Topology, slices: _Slices) -> None:
+        self._topology, self._slices, self._edges = topology, slices, topology.edges
+        self._uses, self._inputs = self._edges.uses(), self._edges.reversed().uses()
+        self._sources = compact(slices.source)
+        # Rows of a user, a slice that it takes itself, and the stored result which that is of.
+        self._chosen = np.empty((0, 3), np.int32)
 
     def choose_spread(self, survey: Survey) -> None:
-        uses: defaultdict[int, list[tuple[int, int]]] = defaultdict(list)
-        for node, each in self._slices.items():
-            if len(users := self._users(node)) <= MOST_REPEATS:
-                uses[each.block] += [(user, node) for user in users if user not in self._slices]
-        for block, pairs in uses.items():
-            taken = [self._slices[node] for node in {node for _, node in pairs}]
-            if not taken or (total := sum(each.size for each in taken)) < SPREAD * taken[0].whole:
-                continue
-            most_copies = MOST_MOVED * total / taken[0].whole
-            if len(pairs) <= most_copies or survey()[0] <= most_copies:
-                for user, node in pairs:
-                    self._choose(user, node, block)
+        slices, edges, count = self._slices, self._edges, self._edges.size
+        is_taken = edges.at_needed(slices.is_slice & (self._uses <= MOST_REPEATS))
+        edges = edges.where(is_taken & ~edges.at_owners(slices.is_slice))
+        blocks, taken = edges.at_needed(slices.block), np.flatnonzero(edges.uses())
+        times = (
+            np.bincount(slices.block[taken], slices.size[taken], count)[blocks]
+            / slices.size[blocks]
+        )
+        is_spread = times >= SPREAD
+        is_cheap = np.bincount(blocks, minlength=count)[blocks] <= MOST_MOVED * times
+        if (is_spread & ~is_cheap).any():
+            is_cheap |= survey()[0] <= MOST_MOVED * times
+        edges = edges.where(is_spread & is_cheap)
+        turns = _turns(edges.owners)
+        for turn in range(min(turns.max(initial=-1) + 1, MOST_INPUTS)):
+            own = edges.where(turns == turn)
+            self._choose(own, own.at_needed(slices.block))
 
     def choose_largest(self, sizes: Sizes) -> None:
-        def size_of(node: int) -> float:
-            return self._slices[node].size if node in self._slices else float(sizes[node])
+        slices, edges = self._slices, self._edges
+        is_most = (
+            slices.is_slice & (self._uses == 1) & (2 * slices.size >= slices.size[slices.block])
+        )
+        has_one = (edges.where(edges.at_needed(is_most)).reversed().uses() > 0) & (self._inputs > 1)
+        has_one[self._chosen[:, 0]] = False
+        edges = edges.where(edges.at_owners(has_one))
+        size = edges.at_needed(np.where(slices.is_slice, slices.size, sizes))
+        order = np.argsort(-np.nan_to_num(size, nan=np.inf), kind="stable")  # the unknown first
+        edges = Edges(edges.size, edges.owners[order], edges.needed[order])
+        edges = edges.where((_turns(edges.owners) == 0) & edges.at_needed(is_most))
+        self._choose(edges, edges.at_needed(slices.source))
 
-        def is_most(node: int) -> bool:
-            return len(self._users(node)) == 1 and 2 * size_of(node) >= self._slices[node].whole
-
-        for user in dict.fromkeys(self._users(node)[0] for node in filter(is_most, self._slices)):
-            if len(inputs := self._inputs(user)) < 2 or user in self.chosen:
-                continue
-            largest = inputs[int(np.argmax(list(map(size_of, inputs))))]  # or one of unknown size
-            if largest in self._slices and is_most(largest):
-                self._choose(user, largest, self._slices[largest].source)
-
-    def _choose(self, user: int, node: int, stored: int) -> None:
+    def _choose(self, edges: Edges, stored: Numbers) -> None:
         """A task may change its inputs, so no two of them are to be views of one block.
 
         It needs all of its blocks in memory at once, so only one may be far larger than its slice.
+        No user has two of these edges.
         """
-        inner = self._slices[node].source
-        while inner != stored:
-            if len(self._users(inner)) > MOST_REPEATS:
-                return
-            inner = self._slices[inner].source
-        inputs, others = self._inputs(user), self.chosen.get(user, {}).values()
-        if type(self._topology.nodes[user]) is not Task or len(inputs) > MOST_INPUTS:
-            return
-        fits = not others or 2 * self._slices[node].size >= self._slices[node].whole
-        if fits and stored not in inputs and stored not in others:
-            self.chosen[user][node] = stored
+        slices, users, nodes = self._slices, edges.owners, edges.needed
+        is_task = self._topology.by_node(lambda node: type(node) is Task) > 0
+        may = is_task[users] & (self._inputs[users] <= MOST_INPUTS)
+        inner = slices.source[nodes]
+        while (between := inner != stored).any():
+            may &= ~between | (self._uses[inner] <= MOST_REPEATS)
+            inner = np.where(between, slices.source[inner], inner)
+        earlier, _, earlier_stored = self._chosen.T
+        may &= ~np.isin(users, earlier) | (2 * slices.size[nodes] >= slices.whole(nodes))
+        wanted = np.full(edges.size, -1, np.int32)
+        wanted[users] = stored
+        for owners, taken in ((self._edges.owners, self._edges.needed), (earlier, earlier_stored)):
+            may &= ~np.isin(users, owners[wanted[owners] == taken])
+        self._chosen = np.concatenate([self._chosen, np.stack([users, nodes, stored], 1)[may]])
 
     def changes(self) -> Iterator[Change]:
         """Slices that have no user left are culled with the rest.
@@ -217,7 +242,9 @@ class _Inlining:
         topology = self._topology
         alike: defaultdict[Hashable, list[list[int]]] = defaultdict(list)
         firsts = compact(topology.firsts(np.arange(len(topology.nodes))))
-        for user, own in self.chosen.items():
+        chosen = self._chosen[np.argsort(self._chosen[:, 0])].T.copy()
+        for user, group in groupby(zip(*map(compact, chosen), strict=True), itemgetter(0)):
+            own = {node: stored for _, node, stored in group}
             paths = [
                 (place, self._path(node, own[node]))
                 for place, node in enumerate(topology.references_of(user))
@@ -241,7 +268,7 @@ class _Inlining:
                 )
 
     def _path(self, node: int, stored: int) -> list[int]:
-        return [] if node == stored else [node, *self._path(self._slices[node].source, stored)]
+        return [] if node == stored else [node, *self._path(self._sources[node], stored)]
 
 
 def _with_inside(places: Any, tasks: Iterator[tuple[Any, Task]]) -> tuple[Any, Task]:
@@ -257,3 +284,11 @@ def _with_inside(places: Any, tasks: Iterator[tuple[Any, Task]]) -> tuple[Any, T
             inner = Task(each.key, each.func, inner, each.args[1])
         nested[keys[place]] = inner
     return key, user.substitute(nested)
+
+
+def _turns(users: Numbers) -> Numbers:
+    """For each, how many before it are the same."""
+    order = np.argsort(users, kind="stable")
+    turns = np.empty(len(users), np.int32)
+    turns[order] = np.arange(len(users)) - np.searchsorted(users[order], users[order])
+    return turns
