@@ -138,6 +138,23 @@ def frame(size: int) -> Start:
     return lambda client: client.compute(total)
 
 
+def join(size: int) -> Start:
+    """A filter and a shuffled merge, with 15 steps for each partition of 50 columns."""
+    meta = _partition(0)[:0].assign(**{f"field_{at}": 0 for at in range(48)})
+    counts = size // 15, size // 45
+    rows, other = (dd.from_map(_partition, range(count), meta=meta) for count in counts)
+    merged = rows[rows.b > 0].merge(other, on="a", broadcast=False)
+    return lambda client: client.persist(merged)
+
+
+def climatology(size: int) -> Start:
+    """The mean of each month over ten years, as xarray writes it."""
+    days = da.ones((3650, max(size // 1500, 1)), chunks=(10, 1)).map_blocks(np.negative)
+    months = pd.date_range("2001", periods=3650).month
+    means = da.stack([days[np.flatnonzero(months == each)].mean(axis=0) for each in range(1, 13)])
+    return lambda client: client.compute(means)
+
+
 def mapped(size: int) -> Start:
     return lambda client: client.map(abs, range(size))
 
@@ -155,7 +172,7 @@ JOBS = {
     for job in (
         *(tasks, tuples, delayed, delayed_outputs, delayed_persist, dict_persist, arrays_persist),
         *(arrays_compute, bag, array, random_array, overlap, frame, irregular),
-        *(mapped, mapped_twice, submitted),
+        *(join, climatology, mapped, mapped_twice, submitted),
     )
 }
 

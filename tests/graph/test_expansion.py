@@ -163,4 +163,4 @@ def test_made_tasks_can_be_freed_before_their_job_ends(machine):
         return list(values.values())
 
     with collector_paused():
-        assert da.ones(600, chunks=1).sum().compute(scheduler=get) == 600
+        assert da.ones(600, chunks=1).cumsum(0)[-1].compute(scheduler=get) == 600

@@ -219,9 +219,8 @@ class Topology:
         return owners, np.frombuffer(needed, np.int32)
 
     def _with_layers(self, owners: Numbers, needed: Numbers) -> tuple[Numbers, Numbers]:
-        """Adds the references of all rows. A layer's task is read once."""
-        count = len(needed)
-        parts = [(owners, needed, self.starts, self.others)]
+        """Adds the references of all rows, ahead of the others. A layer's task is read once."""
+        parts, starts, others, count = [], [self.starts], [self.others], 0
         for task, span in zip(self.layers.values(), self.spans, strict=True):
             keys: list[Hashable] = []
             self.reader.references(task, keys)
@@ -230,16 +229,19 @@ class Topology:
             for place, key in enumerate(keys):
                 table[:, place] = self._all_numbers(key)
             if is_plain_call(task):
-                starts, others = count + (rows - span.start) * len(keys), rows[:0]
+                starts.append(count + (rows - span.start) * len(keys))
             else:
-                starts, others = np.full(len(rows), -1, np.int32), rows
-            parts.append((rows.repeat(len(keys)), table.ravel(), starts, others))
+                starts.append(np.full(len(rows), -1, np.int32))
+                others.append(rows)
+            parts.append((rows.repeat(len(keys)), table.ravel()))
             count += table.size
+        parts.append((owners, needed))
+        self.starts[self.starts >= 0] += count
         for number in self._gathering:
-            blocks = [self._all_numbers(each.key) for each in self.nodes[number].args[1:]]
-            needed = np.concatenate(blocks)
-            parts.append((np.full(len(needed), number, np.int32), needed, needed[:0], needed[:0]))
-        owners, needed, self.starts, self.others = map(np.concatenate, zip(*parts, strict=True))
+            blocks = np.concatenate([self._all_numbers(e.key) for e in self.nodes[number].args[1:]])
+            parts.append((np.full(len(blocks), number, np.int32), blocks))
+        self.starts, self.others = np.concatenate(starts), np.concatenate(others)
+        owners, needed = map(np.concatenate, zip(*parts, strict=True))
         return owners, needed
 
     def _all_numbers(self, key: Hashable) -> Numbers:

@@ -16,7 +16,6 @@ from dask.task_spec import DataNode, GraphNode
 from slackwater.dask_compat.expansion.folded import (
     Each,
     Graph,
-    folds,
     is_folded,
     keys_in,
     length,
@@ -27,6 +26,7 @@ from slackwater.dask_compat.expansion.folded import (
 from slackwater.dask_compat.expansion.patterns import Blocks, Expander, expand, name_of_pattern
 from slackwater.dask_compat.expansion.renaming import RenamedTasks
 
+LEAST_BLOCKS = 64  # in each of a pattern's layers: fewer cost less as tasks
 SPARSEST = 16  # places in the box around a folded layer's blocks, for each of those
 
 
@@ -121,11 +121,10 @@ class _Culling:
                 self._asked_together[key[0]].append(key)
             else:
                 self._waiting += keys_in(key)
-        count = blocks.shape[1]
-        is_worth_it = folds(count) and prod((blocks.max(axis=1) + 1).tolist()) <= SPARSEST * count
-        self._made |= (
-            tasks if is_worth_it and stays_folded() else unfolded(tasks, take_layers(tasks))
-        )
+        layers, count = take_layers(tasks), blocks.shape[1]
+        is_wide = sum(map(length, layers)) >= LEAST_BLOCKS * max(len(layers), 1)
+        is_worth_it = is_wide and prod((blocks.max(axis=1) + 1).tolist()) <= SPARSEST * count
+        self._made |= layers | tasks if is_worth_it and stays_folded() else unfolded(tasks, layers)
 
     def _follow_written(self) -> None:
         waiting, written, unreached = self._waiting, self._written, self._unreached

@@ -61,8 +61,13 @@ def fuse_roots(graph: HighLevelGraph, tasks: Graph, wanted: Sequence[Hashable]) 
     }
     if not names:
         return
-    unfold(tasks, (key for key in tasks if _name_in(key) in names and is_folded(key)))
-    uses = _uses(tasks, wanted, {root for name in names for root in needs.get(name, ())})
+    roots = {root for name in names for root in needs.get(name, ())}
+    uses = _uses(tasks, wanted, roots)
+    if all(
+        count > 1 for key, count in uses.items() if _name_in(key) in roots and not is_folded(key)
+    ):
+        return
+    unfold(tasks, (key for key in tasks if _name_in(key) in names | roots and is_folded(key)))
 
     def is_own_root(argument: Any) -> bool:
         is_own = type(argument) is TaskRef and uses[argument.key] == 1

@@ -240,7 +240,7 @@ def _alike(
         for end in (0, count - 1) if count > 1 else ():
             if kind(axis, end) != kind(axis, 1 if count > 2 else 0):
                 codes[along == end] += (1 + bool(end)) * 3**axis
-    for code in set(codes.tolist()):
+    for code in dict.fromkeys(codes.tolist()):
         group = blocks[:, codes == code]
         first = group[:, 0].tolist()
         place = list(map(Each, group)) if group.shape[1] > 1 else first
