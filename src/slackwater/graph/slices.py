@@ -113,7 +113,7 @@ class _Slices:
             first, outer = divmod(kind, len(shapes))
             index = index_of(self._topology, first)
             shape = None if index is None else _sliced(shapes[outer], index)
-            if shape is not None and prod(shape):
+            if shape is not None and 0 not in shape:
                 number = self._shapes.setdefault(shape, len(self._shapes))
                 found[at] = number, prod(shape) / prod(shapes[outer])
         self._shape[nodes], shares = found[kind_of].T
@@ -240,7 +240,7 @@ class _Inlining:
         Rows of one layer that take their slices from the same layers stay folded.
         """
         topology = self._topology
-        alike: defaultdict[Hashable, list[list[int]]] = defaultdict(list)
+        alike: defaultdict[Any, list[list[int]]] = defaultdict(list)
         firsts = compact(topology.firsts(np.arange(len(topology.nodes))))
         chosen = self._chosen[np.argsort(self._chosen[:, 0])].T.copy()
         for user, group in groupby(zip(*map(compact, chosen), strict=True), itemgetter(0)):
@@ -251,21 +251,16 @@ class _Inlining:
                 if node in own
             ]
             numbers = [user, *(each for _, path in paths for each in path)]
-            shape = (
-                *((place, len(path)) for place, path in paths),
-                *map(firsts.__getitem__, numbers),
-            )
-            alike[shape[: len(paths)], shape].append(numbers)
+            places = tuple([(place, len(path)) for place, path in paths])
+            alike[places, tuple(map(firsts.__getitem__, numbers))].append(numbers)
         for (places, _), rows in alike.items():
             if folds(len(rows)) and all(map(topology.is_row, rows[0])):
-                numbers = np.array(rows, np.int32).T
-                yield numbers[0], *_with_inside(places, map(topology.layer_of, numbers))
+                columns = np.array(rows, np.int32).T
+                yield columns[0], *_with_inside(places, map(topology.layer_of, columns))
                 continue
             for row in rows:
-                yield (
-                    row[0],
-                    *_with_inside(places, ((topology.key(n), topology.task(n)) for n in row)),
-                )
+                tasks = ((topology.key(each), topology.task(each)) for each in row)
+                yield row[0], *_with_inside(places, tasks)
 
     def _path(self, node: int, stored: int) -> list[int]:
         return [] if node == stored else [node, *self._path(self._sources[node], stored)]
@@ -277,7 +272,7 @@ def _with_inside(places: Any, tasks: Iterator[tuple[Any, Task]]) -> tuple[Any, T
     key, user = next(tasks)
     keys: list[Hashable] = []
     Reader().references(user, keys)
-    nested = {}
+    nested: dict[Any, Any] = {}
     for place, depth in places:
         *outer, (_, inner) = islice(tasks, depth)
         for _, each in reversed(outer):

@@ -18,7 +18,7 @@ from slackwater.dask_compat.legacy import modern_argument, modernise
 from slackwater.exchange.declaring import Meeting
 from slackwater.graph import native
 from slackwater.graph.batch import GraphError, Handle, MissingKey
-from slackwater.graph.edges import Edges, Numbers, follow, pick
+from slackwater.graph.edges import Edges, Numbers, compact, follow, pick
 from slackwater.graph.nodes import Reader, is_plain_call
 
 READ_AT_ONCE = 1 << 12  # nodes, after which other threads get the interpreter
@@ -131,17 +131,16 @@ class Topology:
                 layers.update([(key, task) if is_whole else folded.rows_of(key, task, rest)])
         return Topology(graph, *self._asked_for, layers)
 
-    def references_of(self, number: int) -> list[int]:
+    def references_of(self, number: int) -> Sequence[int]:
         """The nodes that it refers to, in the order of a `Reader`."""
-        if (count := self._counts.get(id(node := self.nodes[number]))) is None:
-            self.reader.references(node, keys := list[Hashable]())
-            if self.starts[number] < 0:
-                keys = [
-                    folded.key_at(each, self.rows[number]) if self.layers else each for each in keys
-                ]
-                return self.target[list(map(self.number, keys))].tolist()  # type: ignore[no-any-return]
-            count = self._counts[id(node)] = len(keys)
-        return self.references[(start := self.starts[number]) : start + count].tolist()
+        keys: list[Hashable] = []
+        if (start := self.starts[number]) < 0:
+            self.reader.references(self.task(number), keys)
+            return compact(self.target[list(map(self.number, keys))])
+        if id(node := self.nodes[number]) not in self._counts:
+            self.reader.references(node, keys)
+            self._counts[id(node)] = len(keys)
+        return self.references.data[start : start + self._counts[id(node)]]
 
     def layer_of(self, numbers: Numbers) -> tuple[Any, Any]:
         """The key and task of a layer of these rows, which are all in one layer now."""

@@ -12,7 +12,7 @@ from itertools import accumulate, chain, pairwise
 from operator import getitem
 from typing import Any
 
-from dask._expr import Expr
+from dask._expr import Expr, HLGExpr
 from dask.task_spec import Alias, DataNode, List, Task, TaskRef
 from dask.tokenize import tokenize
 
@@ -79,11 +79,11 @@ def _shuffle(original: Any, *args: Any, **kwargs: Any) -> Any:
 def _graph(original: Any, top: Any) -> Any:
     if not is_on():
         return original(top)
-    if stays_folded(top):
-        return _layers(top)
-    with folding():  # its tasks still share their functions and arguments
+    stays = stays_folded(top)
+    with folding(*[top] * (stays and isinstance(top, HLGExpr))):  # a frame's may call users' code
         graph = _layers(top)
-    return unfolded(graph, take_layers(graph))
+    # Once unfolded, its tasks still share their functions and arguments.
+    return graph if stays else unfolded(graph, take_layers(graph))
 
 
 def _layers(top: Any) -> Layer:

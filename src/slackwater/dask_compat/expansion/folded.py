@@ -209,16 +209,20 @@ def rows_of(key: Any, task: Task, rows: NDArray[np.integer]) -> tuple[Any, Task]
 
 
 def _replaced(node: Any, in_key: Callable[[Any], Any], column: Callable[[Each], Any]) -> Any:
-    kind = type(node)
-    if kind is Each:
+    if type(node) is Each:
         return column(node)
-    if kind is TaskRef or kind is Alias:
-        return TaskRef(in_key(node.key if kind is TaskRef else node.target))
+    if (key := referent(node)) is not None:
+        return TaskRef(in_key(key))
     if not (isinstance(node, Task) and (is_folded(node.key) or _varies(node))):
         return node
     args = [_replaced(each, in_key, column) for each in node.args]
     kwargs = {name: _replaced(each, in_key, column) for name, each in node.kwargs.items()}
     return with_arguments(node, in_key(node.key), args, kwargs)
+
+
+def referent(node: Any) -> Any:
+    """The key that an argument stands for, or None."""
+    return node.key if type(node) is TaskRef else node.target if type(node) is Alias else None
 
 
 def with_arguments(task: Task, key: Any, args: Sequence[Any], kwargs: dict[str, Any]) -> Task:
@@ -273,9 +277,7 @@ def _tasks_of(task: Task, keys: list[Any]) -> Iterator[Any]:
 def _varies(node: Any) -> bool:
     if isinstance(node, Task):
         return any(map(_varies, (*node.args, *node.kwargs.values())))
-    if type(node) is TaskRef or type(node) is Alias:
-        return is_folded(node.key if type(node) is TaskRef else node.target)
-    return type(node) is Each
+    return type(node) is Each or is_folded(referent(node))
 
 
 def _spread(task: Task) -> Task:

@@ -15,7 +15,7 @@ from operator import getitem, itemgetter
 from pathlib import PosixPath
 from typing import Any, TypeVar
 
-from dask.task_spec import Alias, GraphNode, Task, TaskRef
+from dask.task_spec import GraphNode, Task, TaskRef
 
 from slackwater.dask_compat.expansion.folded import (
     Each,
@@ -24,6 +24,7 @@ from slackwater.dask_compat.expansion.folded import (
     is_folded,
     item,
     mapped,
+    referent,
     with_arguments,
 )
 from slackwater.dask_compat.expansion.templates import Template, blank
@@ -83,8 +84,8 @@ def fused(tasks: Iterable[Any], key: Any) -> Any:
         if type(node) is Each:
             inputs[(reference := blank(len(steps) + len(inputs))).key] = node
             return reference
-        if type(node) is TaskRef or type(node) is Alias:
-            return TaskRef(names[node.key if type(node) is TaskRef else node.target])
+        if (needed := referent(node)) is not None:
+            return TaskRef(names[needed])
         if not isinstance(node, Task):
             return node
         kwargs = {name: with_blanks(each) for name, each in node.kwargs.items()}
