@@ -70,11 +70,28 @@ def lopsided(source):
     return chunks(range(9), [bytes(9 << 20 if output == 4 else 999) for output in range(9)])
 
 
-def test_an_output_that_fits_nowhere_is_called_skew(small):
+def size_of(runs):
+    return sum(map(len, chunks_of(runs)))
+
+
+def lopsided_exchange():
     cuts = [Task(None, lopsided, source) for source in range(16)]
-    graph = declare("x", cuts, {at: (("x", at), len) for at in range(9)}, 9)
-    with pytest.raises(TaskMemoryError, match=r"144 MiB.*skew"):
-        small.get(graph, [("x", at) for at in range(9)])
+    keys = [("x", at) for at in range(9)]
+    return declare("x", cuts, {key[1]: (key, size_of) for key in keys}, 9), keys
+
+
+def test_an_output_that_fits_in_no_memory_is_gathered_on_disk(small):
+    assert small.get(*lopsided_exchange()) == [*[16 * 999] * 4, 144 << 20, *[16 * 999] * 4]
+
+
+def test_an_output_that_fits_nowhere_is_called_skew():
+    size = {"threads_per_worker": 1, "memory_limit": "160MiB", "spill_limit": "100MiB"}
+    with (
+        LocalCluster(n_workers=2, **size) as cluster,
+        Client(cluster, set_as_default=False) as client,
+        pytest.raises(TaskMemoryError, match=r"144 MiB.*skew"),
+    ):
+        client.get(*lopsided_exchange())
 
 
 def slow_cut(source):

@@ -45,8 +45,7 @@ def test_json_in_slices(monkeypatch, tmp_path, frame, encoding, indent):
 
 @pytest.mark.parametrize("write_index", [True, False])
 @pytest.mark.parametrize("by", ["number", "float", "nullable", "category", ["category", "number"]])
-def test_parquet_in_groups(monkeypatch, tmp_path, by, write_index):
-    monkeypatch.setattr(writers, "memory_limit", lambda: 1000)
+def test_parquet_in_folders(tmp_path, by, write_index):
     for name, context in ("ours", declaring), ("dask's", contextlib.nullcontext):
         with context():
             options = {"write_index": write_index, "compute_kwargs": {"scheduler": "sync"}}

@@ -51,7 +51,6 @@ def install() -> None:
     after_import("dask.dataframe.dask_expr", seeds.install_for_frames)
     after_import("dask.dataframe.dask_expr.io.bag", seeds.install_for_frames_to_bags)
     after_import("dask.array._array_expr._backends", seeds.install_for_frames_to_arrays)
-    after_import("dask.dataframe.dask_expr.io.parquet", writers.install_for_parquet)
     after_import("dask.dataframe.dask_expr.io.parquet", parquet.install)
     after_import("dask.dataframe.dask_expr.io.parquet", _plan_parquet)
     after_import("dask.dataframe.dask_expr.io.parquet", relative_paths.install_for_writing_parquet)

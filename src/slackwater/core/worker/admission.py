@@ -9,8 +9,8 @@ from __future__ import annotations
 
 from itertools import islice
 
-from slackwater.config.limits import MIB
-from slackwater.core.worker.effects import Copy
+from slackwater.config.limits import MIB, PAGE
+from slackwater.core.worker.effects import GATHER_WINDOW, Copy
 from slackwater.core.worker.grants import Grants
 from slackwater.core.worker.processes.process import Process, State
 from slackwater.core.worker.reclaiming import PATIENCE_SECONDS, When, reclaim, take_back
@@ -194,10 +194,14 @@ class Admission:
         return False
 
     def _start_from_disk(self, task: Task, slot: Process) -> bool:
-        """Inputs that other workers have pass through memory, a few at a time."""
+        """Inputs that other workers have pass through memory, a few at a time. Sections don't."""
         store, waiting, absent = self._store, False, []
         for each in task.stored:
-            if (copy := store.copies.get(each.key)) is None:
+            copy = store.copies.get(each.key)
+            if copy and copy.assembled and not copy.window and store.disk.takes_pages:
+                store.delete(copy)  # gathering it again is as quick as spilling it
+                copy = None
+            if copy is None:
                 absent.append(each)
                 continue
             if copy.checksum != each.checksum:
@@ -208,6 +212,14 @@ class Admission:
                 return True
             waiting |= bool(copy.busy) or copy.packed >= 0
         for each in absent:
+            if each.is_section and store.disk.takes_pages:
+                if (lacking := GATHER_WINDOW + PAGE - self._ledger.available) > 0:
+                    return self._make_room(task, slot, lacking)
+                if not store.bring_to_disk(each):
+                    self._endings.refuse(task)
+                    return True
+                waiting = True
+                continue
             if (short := task.stage(store, [each], self._ledger.usable // 16)) and not waiting:
                 return self._make_room(task, slot, short)
             waiting = True

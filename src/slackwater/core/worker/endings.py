@@ -104,7 +104,12 @@ class Endings:
         elif event.was_refused:
             self.end(task, self.too_large("asked for one huge block of memory"))
         else:
-            task.from_disk = False  # an input may be damaged, which an ordinary load reports
+            # An input may be damaged. An ordinary load reports that. A section is gathered anew.
+            copies = filter(None, (self._store.copies.get(each.key) for each in task.stored))
+            gathered = [each for each in copies if each.window]
+            for each in gathered:
+                self._store.delete(each)
+            task.from_disk = bool(gathered)
             times = task.reasons.count(Reason.CRASHED) + 1
             text = f"ended its process {f'{times} times, last ' if times > 1 else ''}with {how}"
             self.restart(task, Reason.CRASHED, last_words=text)
@@ -234,7 +239,7 @@ class Endings:
         store, disk = self._store, self._store.disk
         for each in task.stored:
             copy = store.copies.get(each.key)
-            if copy.assembled if copy else each.size > self._ledger.for_one_task * 7 // 8:
+            if not (copy or each.is_section) and each.size > self._ledger.for_one_task * 7 // 8:
                 return False
         if not disk.takes_pages or disk.room < sum(each.size for each in task.stored):
             return False

@@ -132,6 +132,8 @@ class Store(Spilling):
 
     def put_on_disk(self, copy: Copy) -> bool:
         """Starts moving a task's input out of memory. False if the disk won't take it."""
+        if copy.assembled:
+            return bool(copy.window)
         if copy.packed >= 0:
             return self.flush(copy)
         if copy.offset < 0 or copy.busy or (copy.pins and copy.disk >= 0):

@@ -179,7 +179,9 @@ class Tasks:
                 size += footprint(each.size)
                 is_current &= self._store.use(each)
         stepwise = run.steps > 1 and size > usable // 2
-        need = run.scratch + (0 if stepwise else size)
+        # Sections that take over half of it leave no room for what is made from them.
+        has_large_sections = size > usable // 2 < sum(e.size for e in stored if e.is_section)
+        need = run.scratch + (0 if stepwise and not has_large_sections else size)
         copies = run.writes_inputs and size <= usable // 3
         task = Task(run, stored, stepwise, run.scratch, copies, False, description)
         if stored:
@@ -193,6 +195,8 @@ class Tasks:
             self.endings.end(task)
         elif need > self._ledger.for_one_task and self.endings.moves(task, need):
             return
+        elif has_large_sections and self.endings.read_from_disk(task):
+            self._queueing.add(task)
         elif usable < size < self._ledger.cap and not stepwise and self.endings.obstacle():
             self.endings.refuse(task)
         elif size > usable * 7 // 8 and not stepwise and self.endings.read_from_disk(task):

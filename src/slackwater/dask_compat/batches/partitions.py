@@ -7,22 +7,20 @@ share a block, or lie row by row, shows in the last digits of totals. See `excha
 from __future__ import annotations
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack, closing
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 import pandas as pd
 
-from slackwater.dask_compat.batches import sizes
 from slackwater.dask_compat.batches.spool import Spool
 from slackwater.exchange import sharing
 from slackwater.exchange.columns import same_dtype
 from slackwater.exchange.notes import is_spaced, unspaced
 from slackwater.exchange.slices import are_alike
-from slackwater.system.linux import trim_heap
-from slackwater.task import scratch, worker
+from slackwater.serialization import deserialize, serialize
+from slackwater.task import worker
 
 
 class AgainError(Exception):
@@ -120,6 +118,12 @@ def end_to_end(pieces: list[Any]) -> Any:
         values = column.array.__arrow_array__().combine_chunks()
         return pd.Series(pd.arrays.ArrowExtensionArray(values), name=column.name, copy=False)
     return column
+
+
+def detached(value: Any) -> Any:
+    """A column or an index that keeps no more of its batch alive. `copy` shares Arrow's memory."""
+    value = value if isinstance(value, pd.Index) else value.reset_index(drop=True)
+    return deserialize(memoryview(bytearray().join(serialize(value).parts)))
 
 
 def first_row(value: Any) -> Any:
@@ -261,21 +265,18 @@ class Spooled(Partition):
         return batch
 
     def _joined(self, batches: Iterable[Any], rows: int, spacing: Spacing) -> Any:
-        """In files, as far as types allow, unless it is small."""
-        is_large = self.size * rows > sizes.held_bytes() * len(self)
+        """Only one column is ever there twice, and none of NumPy's or Arrow's."""
         sample, like = self.sample, index_of(self.sample)
-        with ExitStack() as stack:
-            shelf = stack.enter_context(closing(scratch.Shelf())) if is_large else None
-            table = _Table(_as_frame(sample), self.groups, self.in_rows, rows, shelf)
-            labels = None if spacing.is_range else _Labels(self, rows, shelf)
-            for batch in batches:
-                table.add(_as_frame(batch))
-                if labels:
-                    labels.add(index_of(batch))
-            index = spacing.with_freq(labels.index()) if labels else spacing.as_range(like.name)
-            if isinstance(sample, pd.Index):
-                return index
-            whole = table.frame().set_axis(index)
+        table = _Table(_as_frame(sample), self.groups, self.in_rows, rows)
+        labels = None if spacing.is_range else _Labels(self, rows)
+        for batch in batches:
+            table.add(_as_frame(batch))
+            if labels:
+                labels.add(index_of(batch))
+        index = spacing.with_freq(labels.index()) if labels else spacing.as_range(like.name)
+        if isinstance(sample, pd.Index):
+            return index
+        whole = table.frame().set_axis(index)
         if sample.ndim == 1:
             return whole.iloc[:, 0].__finalize__(sample)  # which gives it its name
         return whole.set_axis(sample.columns, axis=1).__finalize__(sample)
@@ -288,61 +289,46 @@ def _as_frame(value: Any) -> Any:
 
 
 class _Table:
-    """Columns that are filled batch by batch. With a shelf, they are in files."""
+    """Columns that are filled batch by batch."""
 
-    def __init__(
-        self,
-        like: Any,
-        groups: sharing.Groups,
-        in_rows: set[int],
-        rows: int,
-        shelf: scratch.Shelf | None,
-    ) -> None:
+    def __init__(self, like: Any, groups: sharing.Groups, in_rows: set[int], rows: int) -> None:
         dtypes, grouped = list(like.dtypes), {place for group in groups for place in group}
         plain = (at for at, each in enumerate(dtypes) if isinstance(each, np.dtype))
         groups = groups + [[at] for at in plain if at not in grouped]
-        empty = scratch.empty if shelf else np.empty
-        self._blocks = sharing.Blocks(groups, dtypes, rows, empty, in_rows)
-        self._pieces: dict[int, list[Callable[[], Any]]] = {
-            at: [] for at in range(len(dtypes)) if at not in self._blocks.shared
-        }
-        self._shelf, self._filled, self._is_blank = shelf, 0, not dtypes
+        self._blocks = sharing.Blocks(groups, dtypes, rows, in_rows=in_rows)
+        others = (at for at in range(len(dtypes)) if at not in self._blocks.shared)
+        self._pieces: dict[int, list[Any]] = {at: [] for at in others}
+        self._filled, self._is_blank = 0, not dtypes
 
     def add(self, frame: Any) -> None:
         rows = slice(self._filled, self._filled + len(frame))
         for place, (_, column) in enumerate(frame.items()):
             if place in self._pieces:
-                piece = column.reset_index(drop=True)
-                self._pieces[place].append(self._shelf.put(piece) if self._shelf else piece.copy)
+                self._pieces[place].append(detached(column))
             else:
                 self._blocks.shared[place][rows] = column.to_numpy()
         self._filled = rows.stop
 
     def frame(self) -> Any:
-        """Arrow's pieces stay where they are."""
         for place in list(self._pieces):
-            column = end_to_end([take() for take in self._pieces.pop(place)])
-            if self._shelf and not isinstance(column.array, pd.arrays.ArrowExtensionArray):
-                column = scratch.moved(column)
-                trim_heap()  # or malloc would keep the memory of them all
-            self._blocks.put(place, column)
+            self._blocks.put(place, end_to_end(self._pieces.pop(place)))
         return pd.DataFrame(index=range(self._filled)) if self._is_blank else self._blocks.frame()
 
 
 class _Labels:
     """Joined as columns, since `append` would look through objects for another type."""
 
-    def __init__(self, spooled: Spooled, rows: int, shelf: scratch.Shelf | None) -> None:
+    def __init__(self, spooled: Spooled, rows: int) -> None:
         self._like, self._is_in_order = index_of(spooled.sample), spooled.has_levels_in_order
         self._several: list[Any] = []  # MultiIndexes
         is_flat = not isinstance(self._like, pd.MultiIndex)
-        self._table = _Table(labels_in(self._like), [], set(), rows, shelf) if is_flat else None
+        self._table = _Table(labels_in(self._like), [], set(), rows) if is_flat else None
 
     def add(self, index: Any) -> None:
         if self._table:
             self._table.add(labels_in(index))
         else:
-            self._several.append(index.copy(deep=True))
+            self._several.append(detached(index))
 
     def index(self) -> Any:
         if self._table:

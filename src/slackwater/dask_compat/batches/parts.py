@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -23,7 +24,7 @@ from slackwater.dask_compat.batches.pipeline import Pipeline
 from slackwater.exchange import sharing
 from slackwater.exchange.slices import CannotSliceError, Side, are_even
 from slackwater.task.data.unloaded import Unloaded, loaded, takes_unloaded
-from slackwater.task.worker import let_go_of_inputs
+from slackwater.task.worker import let_go_of_inputs, note_cut
 
 PARTS = "parts"  # the key of a pipeline's input that is several partitions
 MOST_WITNESSES = 256
@@ -100,7 +101,7 @@ def _joined(parts: tuple[Any, ...], copies: int) -> Any:
 def _spooled(parts: tuple[Any, ...], witnesses: list[Any]) -> Spooled:
     """Each part is joined to the *witnesses*: a row of each form that parts have."""
     spooled, in_rows, is_spoilt = Spooled(Spacing()), None, False
-    joined = 0
+    joined, began = 0, time.perf_counter()
     for part in filter(len, map(loaded, parts)):
         joined += 1
         if type(part) not in (pd.DataFrame, pd.Series):
@@ -130,6 +131,7 @@ def _spooled(parts: tuple[Any, ...], witnesses: list[Any]) -> Spooled:
     if joined < 2:
         raise CannotSliceError
     spooled.in_rows = in_rows or set()
+    note_cut(len(spooled.counts), 0, time.perf_counter() - began)
     return spooled
 
 

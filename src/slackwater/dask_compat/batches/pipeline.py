@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -28,7 +29,7 @@ from slackwater.exchange import sharing
 from slackwater.exchange.notes import is_spaced
 from slackwater.exchange.slices import CannotSliceError, Side
 from slackwater.task.data.outputs import NoRoomError
-from slackwater.task.worker import let_go_of_inputs
+from slackwater.task.worker import let_go_of_inputs, note_cut
 
 Values = dict[Any, Any]  # by their keys
 # Given a task and its inputs, of which some may be `Spooled`, it gives the task's result or a
@@ -171,11 +172,12 @@ class _Pass:
         self._may_be_ranges = {each for each in steps if labels[each] is Labels.REPLACED}
 
     def spooled(self, wanted: Iterable[Any]) -> dict[Any, Spooled]:
+        began, count = time.perf_counter(), 0
         spooled = {key: Spooled(self._spacings[key]) for key in wanted}
         for each in spooled.values():
             each.has_levels_in_order = self._source.has_levels_in_order
         for batch in self._source.batches():
-            values, doubled = self._values(batch), None
+            values, doubled, count = self._values(batch), None, count + 1
             for key, each in spooled.items():
                 value = values[key]
                 if len(value) and not each.counts and _has_floats_together(value):
@@ -189,6 +191,7 @@ class _Pass:
             inputs = (self._spacings[each] for each in task.dependencies if each in self._spacings)
             if self._labels[key] is not Labels.NUMBERED:
                 self._spacings[key].is_even &= all(each.is_even for each in inputs)
+        note_cut(count, 0, time.perf_counter() - began)
         return spooled
 
     def _values(self, batch: Any, is_noted: bool = True) -> Values:

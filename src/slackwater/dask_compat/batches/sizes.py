@@ -11,7 +11,7 @@ MOST_WHOLE = 0.6  # for work that is not cut, at its peak
 BATCH = 1 / 24
 MOST_BATCH = 32 * MIB  # larger ones are no faster
 BUCKET, MOST_BUCKET = 1 / 10, 256 * MIB  # with what it takes to sort or group it
-MOST_HELD = 1 / 12  # for what is put together, or waits, in memory and not in files
+MOST_HELD = 1 / 12  # for what waits in memory, and not in a file
 
 
 def room() -> float:

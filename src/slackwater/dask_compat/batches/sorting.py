@@ -10,7 +10,7 @@ import numpy as np
 import pandas as pd
 
 from slackwater.dask_compat.batches.buckets import Buckets, count_buckets, too_large
-from slackwater.dask_compat.batches.partitions import Source, Spooled, numbered, twice
+from slackwater.dask_compat.batches.partitions import Source, Spooled, detached, numbered, twice
 from slackwater.exchange import sharing
 from slackwater.exchange.rows import Numbers, offsets_of
 from slackwater.exchange.slices import CannotSliceError
@@ -80,7 +80,7 @@ class Sort:
         keys, like = (self.keys(each)[0] for each in rows.batches()), self.keys(rows.sample)[0]
         is_ascending = bool(np.all(self.ascending))
         if not isinstance(like.values, np.ndarray):
-            key = pd.concat([each.copy() for each in keys], ignore_index=True)
+            key = pd.concat(list(map(detached, keys)), ignore_index=True)
             if self.by is None and pd.Index(key).is_monotonic_increasing:
                 return np.arange(len(rows))
             ordered = key.sort_values(ascending=is_ascending, na_position=self.na_position)

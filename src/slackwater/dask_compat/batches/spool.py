@@ -20,6 +20,7 @@ from slackwater.dask_compat.batches import sizes
 from slackwater.serialization import deserialize, serialize
 from slackwater.task import scratch
 from slackwater.task.data.outputs import write_all
+from slackwater.task.worker import note_cut
 
 
 class Spool:
@@ -71,6 +72,7 @@ class Spool:
         writing = self._thread.submit(_write, self._descriptor, start, [*self._held.values()])
         self._writing.append((writing, start))
         self._held.clear()
+        note_cut(0, self.size - start, 0.0)
         self._wait(max(sizes.batch_bytes(), self.size - start))
 
     def _wait(self, most_unwritten: int) -> None:

@@ -1,8 +1,7 @@
 """Runs the first step of a total or a group-by on a few whole columns at a time.
 
 A sum of floats depends on the order of its additions, so rows are never totalled in slices. Dask's
-own function sees all of a column at once, in a file if its type allows. Stored tasks name this
-module.
+own function sees all of a column at once. Stored tasks name this module.
 """
 
 from __future__ import annotations
@@ -16,11 +15,10 @@ import pandas as pd
 from dask.task_spec import TaskRef
 
 from slackwater.dask_compat.batches import sizes
-from slackwater.dask_compat.batches.partitions import Spooled, end_to_end
+from slackwater.dask_compat.batches.partitions import Spooled, detached, end_to_end
 from slackwater.exchange import sharing
 from slackwater.exchange.slices import CannotSliceError
 from slackwater.system.linux import trim_heap
-from slackwater.task import scratch
 
 WORKING_BYTES = 48  # that pandas takes for each row,
 COLUMN_BYTES = 24  # and for each row of a column that is put together and totalled
@@ -122,18 +120,12 @@ class _Groups:
 
     def codes(self) -> Any:
         """Each row's number, as wide as pandas wants it, so that it makes no copy."""
-        codes = _in_a_file(len(self._rows), np.dtype(np.intp))
-        codes[:] = self._rows
+        codes = self._rows.astype(np.intp)
         blank = pd.Categorical([], pd.RangeIndex(len(self._index)))
         return pd.Series(blank._from_backing_data(codes), copy=False)  # `from_codes` would narrow
 
     def labelled(self, result: Any) -> Any:
         return result.set_axis(self._index)
-
-
-def _in_a_file(rows: int, dtype: Any) -> Any:
-    """The section fills memory, and may leave no room for even one column."""
-    return scratch.empty((1, rows), dtype)[0]
 
 
 def _whole(frames: Iterable[Any], sample: Any, rows: int) -> Any:
@@ -143,14 +135,14 @@ def _whole(frames: Iterable[Any], sample: Any, rows: int) -> Any:
         return [frame] if frame.ndim == 1 else [column for _, column in frame.items()]
 
     dtypes = (each.dtype for each in columns(sample))
-    stores: list[Any] = [_in_a_file(rows, t) if isinstance(t, np.dtype) else {} for t in dtypes]
+    stores: list[Any] = [np.empty(rows, t) if isinstance(t, np.dtype) else {} for t in dtypes]
     start = 0
     for frame in frames:
         for store, column in zip(stores, columns(frame), strict=True):
             if isinstance(store, np.ndarray):
                 store[start : start + len(frame)] = column.to_numpy()
             elif len(frame):
-                store[start] = column.copy()
+                store[start] = detached(column)
         start += len(frame)
     whole = [
         pd.Series(store, dtype=like.dtype, name=like.name, copy=False)

@@ -6,22 +6,14 @@ import os
 from types import FunctionType
 from typing import Any
 
-from dask.task_spec import Task
-
 from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.exchanges.switch import declaring, is_on, runs_exchanges
-from slackwater.task.worker import memory_limit
 
 JSON_CELLS = 100_000  # in a slice
-MOST_COPIED = 1 / 8  # of the cap
 
 
 def install_for_json(module: Any) -> None:
     divert(module.to_json, _to_json)
-
-
-def install_for_parquet(module: Any) -> None:
-    divert(module.ToParquetData._task, _parquet_task)
 
 
 def _to_json(original: Any, *args: Any, **kwargs: Any) -> Any:
@@ -47,36 +39,6 @@ def write_json_partition(frame: Any, openfile: Any, options: dict[str, Any]) -> 
     return os.path.normpath(openfile.path)
 
 
-def _parquet_task(original: Any, expr: Any, name: Any, index: int) -> Any:
-    task = original(expr, name, index)
-    if not (expr.partition_on and is_on()):
-        return task
-    frame, *others = task.args
-    return Task(name, task.func, Task(None, in_groups, frame, tuple(expr.partition_on)), *others)
-
-
 def in_groups(frame: Any, by: tuple[Any, ...]) -> Any:
-    """A large frame in the order of its groups, in files. pandas then has no rows to move."""
-    import numpy as np
-    import pandas as pd
-
-    from slackwater.exchange import sharing
-    from slackwater.system.linux import trim_heap
-    from slackwater.task import scratch
-
-    is_usual = type(frame) is pd.DataFrame and set(by) <= set(frame)
-    if not is_usual or frame.memory_usage().sum() < MOST_COPIED * memory_limit():
-        return frame
-    groups = frame.groupby(list(by), dropna=False, observed=False).ngroup().to_numpy()
-    order = np.argsort(groups, kind="stable")
-    del groups
-    dtypes = list(frame.dtypes)
-    alone = [[at] for at, each in enumerate(dtypes) if isinstance(each, np.dtype)]
-    blocks = sharing.Blocks(alone, dtypes, len(frame), scratch.empty)
-    for place, (_, column) in enumerate(frame.items()):
-        if place in blocks.shared:
-            np.take(column.to_numpy(), order, out=blocks.shared[place], mode="clip")
-        else:
-            blocks.put(place, scratch.moved(column.array.take(order)))
-        trim_heap()
-    return blocks.frame().set_axis(frame.columns, axis=1).__finalize__(frame)
+    """Only tasks that earlier releases stored call this, before they write to folders."""
+    return frame

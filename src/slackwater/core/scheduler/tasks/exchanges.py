@@ -26,7 +26,7 @@ from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.exchanges import Assemble, SectionSizes, Stalled
 from slackwater.protocol.workers import Locate
 
-LARGEST_OUTPUT = 0.8  # of a cap. It is gathered whole, though a merge can then read it in slices
+LARGEST_OUTPUT = 0.8  # of a cap, for one that no worker could gather on its disk
 SKEWED = 3  # times the median output
 # An exchange fails early once its blocks take FILLED of all capacity, and point to MARGIN times it.
 FILLED, MARGIN = 0.4, 1.5
@@ -238,10 +238,11 @@ class Exchanges:
             self._failures.fail(task, Failure(Cause.REFUSED, "names a section that no block has"))
             return
         sizes = [GATHERED_HEAD + by_section[section] for section in task.sections]
-        cap = max(worker.memory_limit for worker in self._cluster.workers.values())
-        if max(sizes) > LARGEST_OUTPUT * cap:
+        workers = self._cluster.workers.values()
+        cap = max(worker.memory_limit for worker in workers)
+        if max(sizes) > LARGEST_OUTPUT * cap and max(sizes) > max(map(_most_disk, workers)):
             output = _describe(max(sizes), by_section)
-            text = f"{output}, and fits no worker's cap of {cap // MIB:,} MiB"
+            text = f"{output}, and fits no worker's disk, or cap of {cap // MIB:,} MiB"
             self._failures.fail(task, Failure(Cause.MEMORY, text))
         else:
             self._generations.finish_exchange(task, sizes)
@@ -254,8 +255,11 @@ def _lost_blocks(task: Task) -> set[Result]:
 
 
 def _most_room(worker: Worker) -> int:
-    health = worker.health
-    return health.room + max(health.on_disk + health.disk_room, health.disk_size)
+    return worker.health.room + _most_disk(worker)
+
+
+def _most_disk(worker: Worker) -> int:
+    return max(worker.health.on_disk + worker.health.disk_room, worker.health.disk_size)
 
 
 def with_skew_named(task: Task, failure: Failure) -> Failure:
