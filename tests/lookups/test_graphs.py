@@ -5,6 +5,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
+from slackwater.dask_compat.batches import joins, sizes
 from slackwater.dask_compat.lookups.index import Index
 
 from ..exchange.test_differential import describe_with_blocks, parts
@@ -67,3 +68,16 @@ def test_the_index_is_built_once(use, keys, fuse, monkeypatch):
     expected, got = (parts(lambda: build(KEYS[keys]).optimize(fuse), hops) for hops in (0, 1))
     assert list(map(describe_with_blocks, got)) == list(map(describe_with_blocks, expected))
     assert len(built) == count
+
+
+@pytest.mark.parametrize("repeats", [0, 5000])
+def test_a_table_with_more_rows_than_a_partition_is_not_cut_up(repeats, monkeypatch):
+    """Only the partition and its matches need room."""
+    n = np.r_[np.arange(20_000), np.arange(repeats)]
+    monkeypatch.setattr(sizes, "memory_limit", lambda: 100_000)
+    monkeypatch.delattr(joins.Join, "_plan")
+
+    def build():
+        return sales(KEYS["numbers"]).merge(pd.DataFrame({"k": n, "price": n}), "left", on="k")
+
+    assert [len(each) > 0 for each in parts(build, 1)] == [at != 2 for at in range(PARTS)]

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -17,6 +18,8 @@ from slackwater.dask_compat.batches.partitions import (
     numbered,
     whole_of,
 )
+from slackwater.dask_compat.lookups.keys import UnlikeKeysError, keys_of
+from slackwater.dask_compat.lookups.merging import index_of
 from slackwater.exchange import sharing
 from slackwater.exchange.columns import same_dtype
 from slackwater.exchange.slices import INDEX, CannotSliceError, Pair, Side, Slicing, are_alike
@@ -39,12 +42,15 @@ class Join:
     def __call__(self, task: Any, values: dict[Any, Any]) -> Any:
         sides = [values[each] for each in self.sides]
         at = int(_rows(sides[1]) > _rows(sides[0]))
+        if self.index and values[self.index] and self._fits_with_index(task, sides, values):
+            return NotImplemented
         large, small = sides[at], sides[1 - at]
         if not _rows(large) or (type(large) is Side and not large.is_uniform):
             return NotImplemented
         other = small.whole() if type(small) is Side else whole_of(small)
         index = values[self.index] if self.index and task.kwargs["table"] != at else None
-        most_matches = len(other) if index is None else index.most_matches
+        known = index or index_of(other, self._labels(1 - at))
+        most_matches = len(other) if known is None else known.most_matches
         if (slicing := self._plan(at, large, other, max(most_matches, 1))) is None:
             return NotImplemented
 
@@ -53,6 +59,27 @@ class Join:
             return task(given | dict(zip(self.sides, pair, strict=True)))
 
         return _Merged(slicing, merge, large)
+
+    def _labels(self, side: int) -> Any:
+        return None if self.on[side] == [INDEX] else self.on[side]
+
+    def _fits_with_index(self, task: Any, sides: list[Any], values: dict[Any, Any]) -> bool:
+        """However large the table, since that is only mapped."""
+        at, index = 1 - task.kwargs["table"], values[self.index]
+        rows, table = sides[at], sides[1 - at]
+        if type(rows) is not pd.DataFrame or type(table) is not pd.DataFrame:
+            return False
+        frame = sizes.bytes_of(rows)
+        row = frame // max(len(rows), 1) + WORKING_BYTES + sizes.bytes_of(table) // len(table)
+
+        def fits(count: int, extra: int = 0) -> bool:
+            return frame + count * (row + extra) < sizes.room()
+
+        count = len(rows) * index.most_matches
+        if index.most_matches > 1 and not fits(count, LONGEST * row):
+            with suppress(UnlikeKeysError):
+                count = int(index.matches(keys_of(rows, self._labels(at))).clip(1).sum())
+        return fits(count, LONGEST * row) or fits(count, 2 * _longest_text(table))
 
     def _plan(self, at: int, large: Any, other: Any, most_matches: int) -> Slicing | None:
         """None if slices would not help."""

@@ -33,13 +33,13 @@ def split_partition(*args: Any) -> Any:
 
 
 def _labels(frame: Any, count: int) -> Any:
-    if type(frame) is not pd.DataFrame:
+    if type(frame) is not pd.DataFrame or frame.empty:
         return partitioning_index(frame, count)
     return _series(frame, np.min_scalar_type(-count - 1), np.uint64(count))
 
 
 def _hashes(frame: Any, index: bool) -> Any:
-    if type(frame) is not pd.DataFrame or index:
+    if type(frame) is not pd.DataFrame or frame.empty or index:
         return hash_object_dispatch(frame, index=index)
     return _series(frame, np.uint64)
 
