@@ -21,6 +21,37 @@ def write(w):
         program.answer()
 
 
+def write_joins(w):
+    """A long frame is shuffled to meet a short one that matches few of its rows."""
+    program = _Program(w)
+    frame, other = program.frames[0], program.lookup()
+    other = program.attempt(program.filtered, other) or other
+    other = program.keep(f"{other}.repartition(npartitions=2)") or other
+    other = program.keep(f"dd.from_pandas({other}, 2)") or other
+    how = w.one("inner", "inner", "leftsemi", "left", "right")
+    sides = (other, frame) if how == "left" or w.chance(0.2) else (frame, other)
+    on = w.one(["k"], ["k"], ["k", "j"])
+    with contextlib.suppress(IndexError):
+        if program.pairs(*sides) < MOST_ROWS[w.size]:
+            text = f"dd.merge({', '.join(sides)}, how={how!r}, on={on}, broadcast=False)"
+            program.frames += filter(None, [program.keep(text)])
+    w.add(f"see(dask.compute(*{program.frames[-1]}.to_delayed()))")
+    program.answer()
+
+
+def write_rows(w):
+    """Steps that could take a file's rows a few at a time."""
+    if w.chance(0.2):
+        w.add("dask.config.set({'dataframe.convert-string': False})")
+    program = _Program(w)
+    steps = [program.filtered, program.assigned, program.by_row, program.by_row] * 2
+    for _ in range(w.randint(1, 4)):
+        program.step([*steps, program.merged, program.looked_up, program.other])
+    w.add(program.rows_of(program.frames[-1]))
+    for _ in range(2):
+        program.answer()
+
+
 class _Program:
     def __init__(self, w):
         self.w, self.is_large = w, w.size == "large"
@@ -204,14 +235,14 @@ class _Program:
         with contextlib.suppress(IndexError):  # it has no such column
             return self.keep(step(frame))
 
-    def step(self):
+    def step(self, only=None):
         w = self.w
         steps = [self.merged] * 7 + [self.looked_up] * 3 + [self.filtered, self.assigned] * 2
         steps += [self.persisted, self.totals, self.indexed, self.moved, self.mapped, self.other]
         steps += [self.mapped, self.windowed] * (not self.is_large)
         for _ in range(3):
             frame = self.frames[-1] if w.chance(0.85) else w.choice(self.frames)
-            if name := self.attempt(w.choice(steps), frame):
+            if name := self.attempt(w.choice(only or steps), frame):
                 self.frames.append(name)
                 return
 
@@ -306,6 +337,37 @@ class _Program:
             w.one("1", "'same'", "None"),
         )
         return f"{frame}.assign(**{{{name!r}: {text}}})"
+
+    def by_row(self, frame):
+        w = self.w
+        a, b = (f"{frame}[{self.of(frame, 'iuf')!r}]" for _ in "ab")
+        c, text = f"{frame}[{self.of(frame)!r}]", f"{frame}[{self.of(frame)!r}].astype('str')"
+        column = w.one(
+            f"{a} {w.one('//', '%', '==', '<')} {b}",
+            f"{a}.{w.one('mask', 'where')}({b} > 2, {w.one('0', '0.5', 'None', b)})",
+            f"{a}.clip({w.one(1, 0.5)}, 30)",
+            f"{a}.between(1, 9) {w.choice('&|^')} {c}.isna()",
+            f"{a}.map({w.one({1: 2, 5: 3}, {0: 'a', 5: None}, dict.fromkeys(range(99), True))})",
+            f"{a}.replace(5, {w.one('np.nan', '7', 'None')})",
+            f"{c}.fillna({w.one(0, 'none', False)!r})",
+            f"{c}.astype({w.one('bool', 'float64', 'Float64', 'int8', 'string')!r})",
+            f"{c}.dt.{w.one('dayofweek', 'is_month_end', 'day_name()', 'days', 'time')}",
+            f"{text}.str.{w.one('split()', 'find(str(1))', 'findall(str(1))', 'get(2)')}",
+            f"{text}.str.extract('w(1.*)', expand=False).astype('float64')",
+            f"{text} + '-' + {frame}.k.astype('str')",
+            f"dd.to_datetime({text}, format={w.one('ISO8601', 'mixed')!r}, errors='coerce')",
+            f"dd.to_timedelta({a}, unit='ms')",
+            f"{frame}.index",
+            f"{frame}.select_dtypes('number').{w.one('sum', 'max', 'mean')}(axis=1)",
+        )
+        return w.one(
+            *[f"{frame}.assign({w.choice('yz')}={column})"] * 6,
+            f"{frame}.reset_index(drop={w.chance(0.5)})",
+            f"{frame}.set_index({self.of(frame)!r}, sort=False)",
+            f"{frame}[{frame}.index % 7 == 0]",
+            f"{frame}.dropna({w.one('', 'thresh=5')})",
+            f"{frame}.round(1)",
+        )
 
     def persisted(self, frame):
         return self.w.one(

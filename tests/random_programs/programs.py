@@ -117,9 +117,8 @@ def write(kind, seed, size, place):
 
     writer = Writer(f"{kind} {seed} {size}", size, place)
     with _one_machine(), settings():
-        {"frames": frames.write, "arrays": arrays.write, "xarray": arrays.write_xarray}[kind](
-            writer
-        )
+        kinds = {"frames": frames.write, "joins": frames.write_joins, "rows": frames.write_rows}
+        (kinds | {"arrays": arrays.write, "xarray": arrays.write_xarray})[kind](writer)
     return writer.outcomes
 
 
