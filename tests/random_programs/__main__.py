@@ -27,7 +27,7 @@ def parse():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("files", nargs="*", type=Path, help="saved programs, in place of seeds")
     parser.add_argument("--seeds", default="0:20")
-    parser.add_argument("--kind", default="frames", choices=["frames", "joins", "rows", "arrays", "xarray"])
+    parser.add_argument("--kind", default="frames", choices=programs.KINDS)
     parser.add_argument("--size", default="small", choices=["small", "wide", "large"])
     parser.add_argument("--cap", help="each worker's; by default, another for every 25 programs")
     parser.add_argument("--s3", help="the URL of a server of your own, with a bucket 'bucket'")

@@ -52,6 +52,17 @@ def write_rows(w):
         program.answer()
 
 
+def write_sorts(w):
+    """A sort's partitions show any change to the names of the steps before it."""
+    program = _Program(w)
+    steps = [program.persisted, program.persisted, program.filtered, program.merged]
+    for _ in range(w.randint(0, 3)):
+        program.step([*steps, program.looked_up, program.mapped])
+    for frame in program.frames[-2:]:
+        with contextlib.suppress(IndexError):
+            w.add(program.sorted_rows(frame))
+
+
 class _Program:
     def __init__(self, w):
         self.w, self.is_large = w, w.size == "large"
@@ -95,7 +106,7 @@ class _Program:
             count = w.one(1, 1, 1, 2, 3)
             total = max(1, int(self.keys * w.one(0.1, 0.7, 1, 1, 2)))
             return [0 if w.chance(0.04) else -(-total // count) for _ in range(count)]
-        count, most = w.randint(1, 7), w.one(3, 30, 300, 3000)
+        count, most = w.randint(1, 7), w.one(3, 30, 300, 300, 3000, 3000)
         if w.size == "wide":
             count, most = w.one(33, 40, 70, 130), w.one(3, 30, 200)
         if self.is_large:
@@ -478,7 +489,7 @@ class _Program:
 
     def sorted_rows(self, frame):
         """Where partitions end depends on a hash of all that the frame was made from."""
-        by = self.w.one(self.key(frame), self.of(frame, "f"))
+        by = self.w.one(self.key(frame), *[self.of(frame, "f")] * 2)
         return f"see(dask.compute(*{frame}.sort_values({by!r}).to_delayed()))"
 
     def summary(self, frame):

@@ -25,7 +25,7 @@ def overwrite(part):
     """Writes the last row over the first ones, in place."""
     part = part.copy(deep=False) if COPIES in os.environ else part
     for at in range(part.shape[1] if len(part) else 0):
-        if part.dtypes.iloc[at] != np.dtype(object):
+        if part.dtypes.iloc[at].name not in ("object", "category"):  # Arrow's codes are read-only
             part.iloc[:3, at] = part.iloc[-1, at]
     return part
 

@@ -16,8 +16,16 @@ from unittest import mock
 import dask
 from fsspec import AbstractFileSystem
 
-from tests.random_programs import functions
+from tests.random_programs import arrays, frames, functions
 
+KINDS = {
+    "frames": frames.write,
+    "joins": frames.write_joins,
+    "rows": frames.write_rows,
+    "sorts": frames.write_sorts,
+    "arrays": arrays.write,
+    "xarray": arrays.write_xarray,
+}
 PRELUDE = """
 import dask, dask.array as da, dask.dataframe as dd, numpy as np, pandas as pd, xarray as xr
 from tests.random_programs.functions import *
@@ -113,12 +121,9 @@ def _one_machine():
 
 def write(kind, seed, size, place):
     """A new program's outcomes on one machine."""
-    from tests.random_programs import arrays, frames
-
     writer = Writer(f"{kind} {seed} {size}", size, place)
     with _one_machine(), settings():
-        kinds = {"frames": frames.write, "joins": frames.write_joins, "rows": frames.write_rows}
-        (kinds | {"arrays": arrays.write, "xarray": arrays.write_xarray})[kind](writer)
+        KINDS[kind](writer)
     return writer.outcomes
 
 
