@@ -18,6 +18,7 @@ def one_machine():
 
 def change(constants):
     """Takes such as "objects.ranges.PIECE=99", so that small inputs go where large ones would."""
+    importlib.import_module("dask.dataframe")
     for each in constants:
         name, value = each.split("=")
         module, name = f"slackwater.{name}".rsplit(".", 1)
