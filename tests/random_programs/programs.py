@@ -14,6 +14,7 @@ from pathlib import Path
 from unittest import mock
 
 import dask
+from dask.tokenize import tokenize
 from fsspec import AbstractFileSystem
 
 from tests.random_programs import arrays, frames, functions
@@ -22,6 +23,7 @@ KINDS = {
     "frames": frames.write,
     "joins": frames.write_joins,
     "rows": frames.write_rows,
+    "groups": frames.write_groups,
     "sorts": frames.write_sorts,
     "arrays": arrays.write,
     "xarray": arrays.write_xarray,
@@ -143,8 +145,9 @@ def settings():
     A sort's divisions are sampled with a hash of the frame's history, in which fsspec puts the
     process's id, and `read_json` a random name. Those are left out, so that two processes agree.
     """
+    token = property(lambda fs: tokenize(fs.to_json()))
     with (
         dask.config.set({"dataframe.convert-string": None}, delayed_pure=True),
-        mock.patch.object(AbstractFileSystem, "__dask_tokenize__", lambda fs: fs.to_json()),
+        mock.patch.object(AbstractFileSystem, "_fs_token", token),
     ):
         yield
