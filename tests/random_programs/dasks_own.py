@@ -1,4 +1,4 @@
-"""A pytest plugin that takes Dask's own tests of dataframes as a catalogue of programs.
+"""A pytest plugin that takes Dask's own tests as a catalogue of programs.
 
     pytest -p tests.random_programs.dasks_own --pyargs dask.dataframe.dask_expr.tests.test_merge
 
@@ -9,6 +9,7 @@ A test that fails with `Differs` has found something. CONSTANTS takes what `--se
 import os
 
 import dask
+import dask.array.utils
 import dask.dataframe.utils
 import pytest
 
@@ -36,7 +37,7 @@ def _assert_eq(*given, **_):
     return True
 
 
-dask.dataframe.utils.assert_eq = _assert_eq
+dask.array.utils.assert_eq = dask.dataframe.utils.assert_eq = _assert_eq
 
 
 @pytest.fixture(autouse=True, scope="session")
