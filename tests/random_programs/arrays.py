@@ -67,7 +67,9 @@ def _step(w, x, others):
 
 def _grow(w, made, step):
     for _ in range(w.randint(1, 3 if w.size == "large" else 6)):
-        made += filter(None, [w.bind("x", step(w, made[-1], made), CHECK + "; assert {0}.ndim and {0}.size")])
+        made += filter(
+            None, [w.bind("x", step(w, made[-1], made), CHECK + "; assert {0}.ndim and {0}.size")]
+        )
     return made[-1]
 
 
