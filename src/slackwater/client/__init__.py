@@ -6,7 +6,9 @@
 
 from concurrent.futures import CancelledError
 
+from slackwater.client import defaults, inside
 from slackwater.client.client import Client, default_client, get_client
+from slackwater.client.connection import Connection
 from slackwater.client.coordination import (
     Event,
     HolderSilent,
@@ -69,3 +71,7 @@ __all__ = [
     "wait",
     "worker_client",
 ]
+
+# The two things that lower modules need of higher ones.
+Connection.default_cluster = LocalCluster
+defaults.lend_client = inside.lend_client

@@ -11,7 +11,7 @@ from collections.abc import Callable, Collection, Generator
 from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property, partial
 from math import inf
-from typing import Any, Self
+from typing import Any, ClassVar, Self
 
 import dask
 
@@ -56,6 +56,7 @@ class VersionMismatchWarning(UserWarning):
 class Connection(MaybeAsynchronous):
     depth = 0  # of its tasks; see Options.depth
     parent = 0  # likewise
+    default_cluster: ClassVar[type[Any]]  # set by this package, since a cluster uses clients
 
     def __init__(
         self,
@@ -121,9 +122,7 @@ class Connection(MaybeAsynchronous):
     ) -> Link:
         with contextlib.ExitStack() as cleanup:
             if address is None:
-                from slackwater.client.local_cluster import LocalCluster
-
-                address = cleanup.enter_context(LocalCluster(**for_cluster))
+                address = cleanup.enter_context(self.default_cluster(**for_cluster))
             if not isinstance(address, str):
                 if not hasattr(address, "scheduler_address"):
                     raise TypeError(f"Client takes 'tcp://HOST:PORT' or a cluster, not {address!r}")

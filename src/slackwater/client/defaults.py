@@ -7,7 +7,7 @@ from __future__ import annotations
 
 import os
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from functools import partial
@@ -28,6 +28,7 @@ _fetching: ContextVar[object] = ContextVar("fetching", default=None)
 _first_change: list[dask.config.set] = []  # undoing it undoes the later ones too
 _in_use: ContextVar[Any] = ContextVar("in_use", default=None)
 _bound: WeakKeyDictionary[Any, Any] = WeakKeyDictionary()  # the clients of locks, queues and so on
+lend_client: Callable[[worker.Task], Any] | None = None  # set by this package, from `inside`
 
 
 def _renew_lock() -> None:
@@ -45,10 +46,8 @@ def current() -> Any:
 def require() -> Any:
     if (client := current()) is not None:
         return client
-    if (task := worker.task) is None:
+    if (task := worker.task) is None or lend_client is None:
         raise ValueError("there is no default client: make one with Client()")
-    from slackwater.client.inside import lend_client
-
     return lend_client(task)
 
 

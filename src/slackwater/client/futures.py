@@ -11,7 +11,7 @@ from concurrent.futures import CancelledError
 from contextlib import contextmanager
 from functools import partial
 from types import TracebackType
-from typing import TYPE_CHECKING, Any, Generic, Self, TypeVar
+from typing import Any, Generic, Self, TypeVar
 
 from dask.base import is_dask_collection
 from dask.task_spec import DataNode, Task
@@ -36,9 +36,6 @@ from slackwater.protocol.clients import Contain, Release, Want
 from slackwater.task import worker
 from slackwater.task.worker import seceded
 
-if TYPE_CHECKING:
-    from slackwater.client.connection import Connection
-
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 
@@ -55,7 +52,7 @@ class Future(Handle, StandIn, Remote, Generic[T]):
         key: Hashable,
         lease: Lease | None = None,
         session: Session | None = None,
-        client: Connection | None = None,
+        client: Any = None,
     ) -> None:
         if lease is None or session is None or client is None:
             raise TypeError(
@@ -89,9 +86,8 @@ class Future(Handle, StandIn, Remote, Generic[T]):
     @property
     def type(self) -> builtins.type | None:
         """The result's class, which a task finds out. None unless it has finished."""
-        client: Any = self.client
         finished = self.status == "finished"
-        return client.submit(builtins.type, self)._result() if finished else None
+        return self.client.submit(builtins.type, self)._result() if finished else None
 
     def result(self, timeout: Timeout = None) -> T:
         """Waits for the result and fetches it, or raises what the task raised."""
@@ -111,8 +107,7 @@ class Future(Handle, StandIn, Remote, Generic[T]):
 
     def retry(self, **options: Any) -> Any:
         """Runs a failed task again, with the failed tasks before and after it."""
-        client: Any = self.client
-        return client.retry([self], **options)
+        return self.client.retry([self], **options)
 
     def release(self) -> None:
         """Lets go of the result, as dropping this future would."""

@@ -12,10 +12,11 @@ import threading
 import time
 from collections.abc import Callable, Generator, Mapping
 from dataclasses import replace
-from typing import TYPE_CHECKING, Any, Self
+from typing import Any, Self
 
 from slackwater.client import defaults
 from slackwater.client.arguments import Timeout, seconds
+from slackwater.client.client import Client
 from slackwater.client.connection import Connection
 from slackwater.client.errors import complain_of_losses
 from slackwater.client.kits import noted_options
@@ -33,9 +34,6 @@ from slackwater.observe.access import dashboard_link
 from slackwater.protocol.plugins import plugin_name
 from slackwater.runtime import StartError
 from slackwater.system.library_options import Noted
-
-if TYPE_CHECKING:
-    from slackwater.client.client import Client
 
 SCHEDULER = "scheduler"
 ASKING_SECONDS = 5.0
@@ -138,8 +136,6 @@ class LocalCluster:
         return SCHEDULER in self._supervisor.names()
 
     def get_client(self) -> Client:
-        from slackwater.client.client import Client
-
         return Client(self)
 
     def adapt(
@@ -161,8 +157,6 @@ class LocalCluster:
         return self._adapt(minimum, most, seconds(interval) or 0, wait_count)
 
     def _adapt(self, minimum: int, maximum: float, interval: float, wait_count: int) -> Adaptive:
-        from slackwater.client.client import Client
-
         client = self._adapting_client = Client(self, set_as_default=False)
         self._adaptive = Adaptive(client, self._launcher(), minimum, maximum, interval, wait_count)
         return self._adaptive
@@ -217,8 +211,6 @@ class LocalCluster:
 
     def _wait_for_preloads(self, names: set[str]) -> None:
         """Workers join before their preloads end, and leave if one fails."""
-        from slackwater.client.client import Client
-
         with (
             Client(self, set_as_default=False) as client,
             contextlib.suppress(ValueError),  # one has left already
@@ -302,8 +294,7 @@ class LocalCluster:
 
     def _with_scripts(self) -> set[str]:
         """The workers that are running submitted scripts, as far as the scheduler will say."""
-        from slackwater.client.client import Client
-        from slackwater.client.driver import running_scripts
+        from slackwater.client.driver import running_scripts  # which few clients need
 
         with (
             contextlib.suppress(OSError),
@@ -313,8 +304,6 @@ class LocalCluster:
         return set()
 
     def _wait_for(self, enough: Callable[[set[str]], bool], timeout: float | None) -> None:
-        from slackwater.client.client import Client
-
         with Client(self, set_as_default=False) as client:
             self._wait_until(
                 lambda: enough({worker["name"] for worker in client.ask("workers")}),
