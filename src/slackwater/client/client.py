@@ -25,6 +25,7 @@ from slackwater.client.arguments import (
     worker_names,
 )
 from slackwater.client.asynchronous import in_thread, make_awaitable
+from slackwater.client.batches import Batching
 from slackwater.client.calls import Calling
 from slackwater.client.connection import CONNECT_SECONDS
 from slackwater.client.datasets import Sharing
@@ -58,7 +59,9 @@ WAITING_METHODS = (
 )
 
 
-class Client(Calling, SettingUp, Shipping, Debugging, Sharing, RunningOnScheduler, StandIn):
+class Client(
+    Calling, Batching, SettingUp, Shipping, Debugging, Sharing, RunningOnScheduler, StandIn
+):
     """A connection to a cluster, with dask.distributed's methods. Threads may share it."""
 
     runs_exchanges = True  # so graphs that are built while it is Dask's scheduler declare them

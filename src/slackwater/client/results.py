@@ -4,8 +4,8 @@ from __future__ import annotations
 
 import time
 from bisect import bisect
+from contextlib import suppress
 from itertools import accumulate
-from math import inf
 from typing import Any
 
 from slackwater.client.defaults import fetched_through
@@ -35,24 +35,55 @@ class Deadline:
         return max(0.0, self._start + self.seconds - time.monotonic())
 
 
+class Ahead:
+    """For a loop: limits each `collect` to `most_bytes`, and meanwhile fetches the next's bytes."""
+
+    def __init__(self, most_bytes: int, most_early: int) -> None:
+        self._most_bytes, self._most_early = most_bytes, most_early
+        self._early: Fetched = {}
+        self._fetching: Reply[None] | None = None
+
+    @property
+    def has_begun(self) -> bool:
+        return self._fetching is not None
+
+    def split(self, values: list[Value]) -> tuple[list[Value], list[Value]]:
+        """The first of them that fit, or else one, and the rest."""
+        count = bisect(list(accumulate(value.size for value in values)), self._most_bytes) or 1
+        return values[:count], values[count:]
+
+    def start(self, link: Link, values: list[Value]) -> None:
+        wanted = _missing(self.split(values)[0], {})
+        if wanted and wanted[0].size <= self._most_early:
+            self._fetching = link.start(link.transfers.fetch(wanted, self._early))
+
+    def take(self) -> Fetched:
+        """What is late is fetched again, in case its holder has stopped answering."""
+        if self._fetching is not None:
+            with suppress(TimeoutError):
+                self._fetching.result(LONGEST_RETRY_SECONDS)
+        early, self._early, self._fetching = dict(self._early), {}, None
+        return early
+
+
 def collect(
     link: Link,
     session: Session,
     ids: list[int],
     timeout: float | None = None,
     job_failed: Reply[Failure] | None = None,
-    most_bytes: float = inf,
+    ahead: Ahead | None = None,
 ) -> dict[int, Any]:
     """Waits for distinct held keys and returns their values, or raises the first failure.
 
     The values all belong to one answer from the scheduler, so a result is never returned
-    beside one that came from another generation of it. Past `most_bytes`, later keys are left out.
+    beside one that came from another generation of it. With `ahead`, later keys may be left out.
     """
     if not ids:
         return {}
     deadline = Deadline(timeout)
-    fetched: Fetched = {}
-    in_hand = 0
+    fetched = ahead.take() if ahead else {}
+    in_hand, later = 0, list[Value]()
     pause, stuck_seconds = FIRST_RETRY_SECONDS, 0.0
     while True:
         answer = _locate(session, ids, in_hand, deadline, job_failed)
@@ -63,10 +94,12 @@ def collect(
             with fetched_through(link):
                 raise as_exception(answer.failure)
         values = answer.values
-        if len(ids) > 1 and sum(value.size for value in values) > most_bytes:
-            sizes = {value.key: value.size for value in values}
-            ids = ids[: bisect(list(accumulate(sizes[id] for id in ids)), most_bytes) or 1]
-            continue
+        if ahead:
+            by_key = {value.key: value for value in values}
+            first, rest = ahead.split([by_key[id] for id in ids])
+            if rest:
+                ids, later = [value.key for value in first], rest
+                continue
         if missing := _missing(values, fetched):
             started = time.monotonic()
             link.run(link.transfers.fetch(missing, fetched), deadline.left())
@@ -80,6 +113,8 @@ def collect(
         if not answer.final:
             in_hand = basis_of(value.checksum for value in values)
             continue
+        if ahead:
+            ahead.start(link, later)
         with collector_paused(), fetched_through(link):
             return _loaded(session, values, fetched)
 

@@ -17,7 +17,7 @@ from slackwater.client.arguments import Timeout, seconds
 from slackwater.client.asynchronous import in_thread, in_turn
 from slackwater.client.futures import Future, futures_of, once_ended
 from slackwater.client.replies import Bell, locked, wait_until
-from slackwater.client.results import Deadline, collect
+from slackwater.client.results import Ahead, Deadline, collect
 from slackwater.client.session.outgoing import UNNUMBERED, pieces
 from slackwater.client.session.state import Session
 from slackwater.config.limits import MIB
@@ -26,6 +26,7 @@ from slackwater.task.worker import end_if_stopped, seceded
 
 RETURN_WHEN = ("ALL_COMPLETED", "FIRST_COMPLETED", "FIRST_EXCEPTION")
 AHEAD_RESULTS, AHEAD_BYTES = 256, 16 * MIB  # that as_completed may fetch before they are asked for
+EARLY_BYTES = 256 * MIB  # the most that is on its way meanwhile
 
 _NOT_FETCHED = object()
 
@@ -86,6 +87,7 @@ class as_completed:
         self._ready: deque[Future[Any]] = deque()
         self._pending = 0
         self._fetched: dict[int, Any] = {}  # results that came along with an earlier one
+        self._ahead = Ahead(AHEAD_BYTES, EARLY_BYTES)
         self.update(() if futures is None else futures)
 
     def add(self, future: Future[Any]) -> None:
@@ -118,6 +120,7 @@ class as_completed:
     def clear(self) -> None:
         self._ready, self._pending = deque(), 0
         self._fetched.clear()
+        self._ahead = Ahead(AHEAD_BYTES, EARLY_BYTES)
         self._changed.ring()
 
     def __iter__(self) -> Self:
@@ -224,10 +227,10 @@ class as_completed:
         """Each result alone would cost a round trip."""
         futures = [first, *self._first_of(following)]
         ids = {f.id: f for f in futures if f.session is first.session and f.status == "finished"}
-        if len(ids) > 1:
+        if len(ids) > 1 or self._ahead.has_begun:
             with suppress(Exception):  # whichever one fails says so in its turn
                 link = first.client.link
-                self._fetched |= collect(link, first.session, list(ids), most_bytes=AHEAD_BYTES)
+                self._fetched |= collect(link, first.session, list(ids), ahead=self._ahead)
 
     def _present(self, future: Future[Any], following: deque[Future[Any]]) -> Any:
         if not self.with_results:

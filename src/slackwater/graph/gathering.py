@@ -6,13 +6,17 @@ then travel again.
 
 from __future__ import annotations
 
+from collections import Counter, deque
 from collections.abc import Hashable, Mapping, Sequence
 from typing import Any
 
+from dask.core import flatten
 from dask.task_spec import Task
+from dask.utils import ndimlist
 
 from slackwater.dask_compat.legacy import modernise
 from slackwater.graph.nodes import Reader, is_fused
+from slackwater.system.imports import imported
 
 _JOINING = ("finalize-hlgfinalizecompute-", "repartitiontofewer-")  # the last is a dataframe's
 
@@ -22,6 +26,7 @@ class Gathering:
 
     def __init__(self, graph: Mapping[Hashable, Any], wanted: Sequence[Hashable]) -> None:
         self._joins: dict[Hashable, Task] = {}
+        self._wanted = wanted
         keys: list[Hashable] = []
         for key in wanted:
             parts: list[Hashable] = []
@@ -34,7 +39,35 @@ class Gathering:
         self.keys = list(dict.fromkeys(keys))
 
     def join(self, values: dict[Hashable, Any]) -> dict[Hashable, Any]:
-        return values | {key: task(values) for key, task in self._joins.items()}
+        """Takes over `values`, so that each part can be freed once it has been copied."""
+        uses = Counter(part for task in self._joins.values() for part in task.dependencies)
+        uses.update(self._wanted)
+        for key, task in self._joins.items():
+            parts = {part: values[part] for part in task.dependencies}
+            uses.subtract(parts.keys())
+            for part in parts:
+                if not uses[part]:
+                    del values[part]
+            values[key] = _joined(task, parts)
+        return values
+
+
+def _joined(task: Task, parts: dict[Hashable, Any]) -> Any:
+    """Fills an array as Dask does. Its pages take no memory until they are written."""
+    arrays = imported("dask.array.core")
+    if not (arrays and task.func is arrays.finalize):
+        return task(parts)
+    nested = task.args[0](parts)
+    depth, blocks = ndimlist(nested), deque(flatten(nested))
+    if not all(type(block) is arrays.np.ndarray and block.ndim == depth for block in blocks):
+        return task(parts)
+    chunks = arrays.chunks_from_arrays(nested)
+    del nested
+    parts.clear()
+    whole = arrays.np.empty(tuple(map(sum, chunks)), blocks[0].dtype)
+    for place in arrays.slices_from_chunks(chunks):
+        whole[place] = blocks.popleft()
+    return whole
 
 
 def _is_joining(key: Hashable) -> bool:

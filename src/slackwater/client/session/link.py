@@ -130,6 +130,13 @@ class Link:
     def connected(self) -> bool:
         return self._channel is not None
 
+    def start(self, work: Coroutine[Any, Any, T]) -> Reply[T]:
+        """`run`, but it neither waits nor can be stopped."""
+        reply: Reply[T] = Reply()
+        pass_on = functools.partial(_pass_on, reply)
+        soon(self._loop, lambda: self._loop.create_task(work).add_done_callback(pass_on))
+        return reply
+
     def run(self, work: Coroutine[Any, Any, T], timeout: float | None) -> T:
         """Runs a coroutine on the link's thread, for a user's thread."""
         reply: Reply[T] = Reply()

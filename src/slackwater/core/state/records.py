@@ -11,6 +11,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from enum import Enum
 from itertools import chain
+from math import inf
 from typing import Final
 
 from msgspec import Struct
@@ -295,6 +296,8 @@ class Group:
     writes_inputs: bool = False
     unsaved_until: int = 0  # the last key of its marked tasks that are too large to save together
     long_running: dict[Worker, tuple[float, Sighting]] = field(default_factory=dict)  # as of when
+    read_at: float = -inf  # when its client last let go of a result that no task takes,
+    read_until: float = -inf  # and by when one that reads them in a loop would have again
 
     def learn(self, seconds: float, size: int) -> None:
         """From a finished task. What it knew until the first is an earlier job's, of its name."""

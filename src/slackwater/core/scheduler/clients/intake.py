@@ -13,6 +13,7 @@ from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.naming import plugins
 from slackwater.core.scheduler.naming.names import Names
+from slackwater.core.scheduler.placement.pacing import note_read
 from slackwater.core.state.facts import Fact
 from slackwater.core.state.records import Result, Session
 from slackwater.core.state.specs import Specs
@@ -274,6 +275,8 @@ class Intake:
     def _release(self, session: Session, keys: list[int]) -> None:
         for key in keys:
             if result := session.held.get(key):
+                if result.group.active and result.checksum and not result.dependents:
+                    note_read(result.group, self._cluster.now)
                 self._holds.release(session, result)
                 if result.children:
                     self._saving.changed.setdefault(session)

@@ -2,7 +2,9 @@
 
 Keys are in running order, so a result whose users all precede a task will be freed without that
 task. A full worker waits for such results to go, for as long as the work before them goes on. The
-earliest unfinished task never waits. [tall-anomalies, prefix-scan, distant-scan]
+earliest unfinished task never waits. A client that takes a group's results and drops them, one
+after another, counts as their user for as long as it keeps its pace.
+[tall-anomalies, prefix-scan, distant-scan]
 """
 
 from __future__ import annotations
@@ -22,14 +24,16 @@ from slackwater.core.scheduler.placement.tuning import (
     LEAST_FREED,
     LEAST_PATIENCE,
     MOST_PATIENCE,
+    MOST_READ_GAP,
     PACED_SIZE,
+    READER_PATIENCE,
     REVIEW_SECONDS,
     SPILL_RATE,
     TEAM_RESULTS,
     UNCHECKED,
 )
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Result, Session, Task, Worker
+from slackwater.core.state.records import Group, Result, Session, Task, Worker
 
 
 def last_use(result: Result) -> int:
@@ -41,13 +45,19 @@ def last_use(result: Result) -> int:
     return 0
 
 
+def note_read(group: Group, now: float) -> None:
+    gap, group.read_at = now - group.read_at, now
+    patience = LEAST_PATIENCE + (READER_PATIENCE * gap if gap < MOST_READ_GAP else 0)
+    group.read_until = max(group.read_until, now + patience)
+
+
 def is_large(task: Task, worker: Worker) -> bool:
     return task.group.size >= PACED_SIZE * worker.health.room > 0
 
 
 @dataclass(slots=True)
 class _Wait:
-    session: Session
+    group: Group
     share: Share
     awaited: int  # the key of a task that will free some of the worker's memory
     patience: float
@@ -78,7 +88,7 @@ class Pacing:
         if (wait := self.waits.get(worker)) is None:
             spilling = worker.health.room / (worker.health.disk_rate or ASSUMED_DISK_RATE)
             patience = min(max(spilling, LEAST_PATIENCE), MOST_PATIENCE) + 2 * group.seconds
-            wait = self.waits[worker] = _Wait(group.session, share, awaited, patience, now)
+            wait = self.waits[worker] = _Wait(group, share, awaited, patience, now)
         wait.awaited = awaited
         return now - wait.since < wait.patience
 
@@ -86,7 +96,7 @@ class Pacing:
         """The slots that are left empty, by the client whose results they wait for."""
         counts = Counter[Session]()
         for worker, wait in self.waits.items():
-            counts[wait.session] += max(worker.slots - len(worker.assigned), 0)
+            counts[wait.group.session] += max(worker.slots - len(worker.assigned), 0)
         return counts
 
     def closed(self, worker: Worker) -> None:
@@ -105,10 +115,11 @@ class Pacing:
         if (now := self._cluster.now) - self._reviewed > REVIEW_SECONDS:
             earliest, self._earliest_ended, self._reviewed = self._earliest_ended, {}, now
             for worker, wait in waits.items():
-                if 0 < earliest.get(wait.session, 0) <= wait.awaited:
+                is_read = now < wait.group.read_until
+                if is_read or 0 < earliest.get(wait.group.session, 0) <= wait.awaited:
                     wait.since = now
                     continue
-                if not wait.share.sent and wait.session not in earliest:
+                if not wait.share.sent and wait.group.session not in earliest:
                     wait.since = -inf  # nothing is running that could end the wait
                 if now - wait.since >= wait.patience:
                     woken.append(worker)
@@ -128,7 +139,8 @@ class Pacing:
             return 0
         is_slow = memory_growth(task, worker) * worker.slots <= task.group.seconds * SPILL_RATE
         # What is made for a second hop would be written twice, and read back in small pieces.
-        if is_slow and not is_two_hop_source(task):
+        is_read = self._cluster.now < task.group.read_until
+        if is_slow and not (is_read or is_two_hop_source(task)):
             return 0
         fitting = room // task.group.size
         searched = max(fitting // 2, TEAM_RESULTS if is_eager else LATEST_RESULTS)
@@ -136,7 +148,8 @@ class Pacing:
         held = ((each, each.size) for each in islice(reversed(worker.held.values()), searched))
         uses, freed = [], 0
         for each, size in chain(sent, held):
-            if each.group.session is session and 0 < (use := last_use(each)) < task.key:
+            use = each.key if is_read and each.group is task.group else last_use(each)
+            if each.group.session is session and 0 < use < task.key:
                 uses.append(use)
                 freed += size
         if freed >= LEAST_FREED * room:

@@ -67,6 +67,8 @@ LATEST_RESULTS = 64  # that are searched for those, or as many as fill half of t
 TEAM_RESULTS = 512  # likewise for a part's root, where most may be halos and partial sums
 # A worker waits for a straggler for as long as spilling its room would take, within these seconds.
 LEAST_PATIENCE, MOST_PATIENCE = 0.3, 10.0
+# Between a looping client's releases, and how many of those gaps it is then waited for.
+MOST_READ_GAP, READER_PATIENCE = 15.0, 4
 REVIEW_SECONDS = LEAST_PATIENCE / 4
 ASSUMED_DISK_RATE = 250e6  # bytes a second, until a worker has measured its own
 SPILL_RATE = 50e6  # results that are made more slowly are spilled at no cost [slow-anomalies]

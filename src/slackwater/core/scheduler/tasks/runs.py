@@ -125,6 +125,8 @@ def _particulars(task: Task, cluster: Cluster) -> list[Any]:
 
 def _overflow(group: Group, cluster: Cluster) -> float:
     """The share of a group that must be spilled, if none is let go before the last is made."""
+    if cluster.now < group.read_until:  # its tasks keep to its client's pace
+        return 0.0
     kept = group.in_memory + group.spilled_bytes + group.active * group.size
     room = cluster.room - cluster.in_memory + group.in_memory
     needed = min(MOST_NEEDED * room, cluster.slots * (NEEDED_RESULTS * group.size + NEEDED_BYTES))
