@@ -27,6 +27,7 @@ class Reading(NamedTuple):
     disk_busy: float
     disk_bytes: float
     sent_bytes: float  # to other machines
+    stolen: float = 0.0  # by the host of a virtual machine
 
 
 class Meter(threading.Thread):
@@ -41,14 +42,16 @@ class Meter(threading.Thread):
         cores = {f"cpu{each}" for each in os.sched_getaffinity(0)}
         while True:
             rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
-            busy = sum(int(row[i]) for row in rows if row[0] in cores for i in (1, 2, 3, 6, 7, 8))
+            rows = [row for row in rows if row[0] in cores]
+            busy = sum(int(row[column]) for row in rows for column in (1, 2, 3, 6, 7)) / TICKS
+            stolen = sum(int(row[8]) for row in rows) / TICKS
             disk = [int(each) for each in self._disk.read_text().split()]
             links = [line.split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
             sent = max((int(row[9]) for row in links if row[0] != "lo:"), default=0)
             used = (sum(map(_core_seconds, roots)) for roots in self._roots)
             moved = 512 * (disk[2] + disk[6])
             self.readings.append(
-                Reading(time.time(), busy / TICKS, *used, disk[9] / 1000, moved, sent)
+                Reading(time.time(), busy, *used, disk[9] / 1000, moved, sent, stolen)
             )
             time.sleep(INTERVAL_SECONDS)
 

@@ -81,7 +81,8 @@ class Night:
             "Shares from, to": f"{start:.1f}, {end:.1f}",
             "Slots": ", ".join(f"{name} {it:.0%}" for name, it in doing.items() if it >= 0.005),
             "Cores": f"workers {used.watched / cores:.0%}, bucket {used.other / cores:.0%}, "
-            f"idle {max(1 - used.busy / cores, 0):.0%}",
+            f"stolen {used.stolen / cores:.0%}, "
+            f"idle {max(1 - (used.busy + used.stolen) / cores, 0):.0%}",
             "Disks busy": f"{used.disk_busy / len(machines) / span:.0%}",
             "MB/s sent a machine": f"{used.sent_bytes / len(machines) / span / 1e6:.0f}",
             "Scheduler, client": f"{head.watched / span:.0%}, {head.other / span:.0%}",
