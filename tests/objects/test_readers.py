@@ -2,6 +2,7 @@
 
 import io
 import random
+import threading
 
 import dask
 import dask.array as da
@@ -14,7 +15,7 @@ from dask.bytes.core import read_block_from_file
 import slackwater.graph  # noqa: F401
 from slackwater.dask_compat.exchanges import declaring
 from slackwater.dask_compat.reading import blocks, planning
-from slackwater.dask_compat.reading.parquet import read_each
+from slackwater.dask_compat.reading.parquet import open_each, read_each
 
 
 def frame(seed, rows):
@@ -73,7 +74,7 @@ def test_parquet_gives_dasks_frames(store, fs, small, monkeypatch, seed):
     fs.invalidate_cache()
     reader, parts = planned(store, url, **options)
     store.log.clear()
-    ours = read_each(reader, parts)
+    ours = read_each(reader, parts, open_each(reader, parts) if seed % 3 else None)
     assert not store.asked("HEAD")
     for mine, part in zip(ours, plain._plan["parts"], strict=True):
         pd.testing.assert_frame_equal(mine, plain._io_func(part))
@@ -85,6 +86,26 @@ def test_only_the_wanted_columns_and_row_groups_are_fetched(store, fs, small):
     store.log.clear()
     (rows,) = read_each(reader, parts)
     assert len(rows) == 10_000 and store.sent < len(store.objects["t/0.parquet"]) // 6
+
+
+def test_chunks_come_with_the_footer_while_files_are_alike(store, fs, small):
+    def begin_with_the_footer(handler):
+        if handler.key == "t/1.parquet" and len(early) < 2:
+            early.append(handler.headers["Range"])
+            both.wait()
+
+    tables = [frame(at, 40_000) for at in range(4)]
+    tables[2] = tables[2][tables[2].columns[::-1]]
+    for at, rows in enumerate(tables):
+        put(store, f"t/{at}.parquet", rows)
+    reader, parts = planned(store, columns=["a", "a.b"])
+    early, both, store.fault = [], threading.Barrier(2, timeout=60), begin_with_the_footer
+    sent = []
+    for part, rows in zip(parts, tables, strict=True):
+        store.log.clear()
+        assert read_each(reader, [part])[0].equals(rows[["a", "a.b"]])
+        sent.append(store.sent)
+    assert len(early) == 2 and sent[1] - sent[0] > 5000 > sent[3] - sent[0]  # a guess has margins
 
 
 @pytest.mark.parametrize("is_split", [False, True])

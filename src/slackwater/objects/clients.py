@@ -10,12 +10,14 @@ from collections.abc import Coroutine, Iterable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, TypeVar
 
 CONNECTIONS = 32  # for each process; botocore's default is 10
 BUSY = (429, 500, 502, 503, 504)
 # botocore first waits for up to 1 s, and a read is as slow as the slowest of its requests.
 FIRST_WAIT_SECONDS, MOST_ATTEMPTS = 0.02, 11  # 10 s in all, on average
+
+T = TypeVar("T")
 
 
 @dataclass
@@ -75,12 +77,12 @@ def wait_after(attempts: int) -> float:
     return random.SystemRandom().uniform(0, FIRST_WAIT_SECONDS * 2 ** (attempts - 1))
 
 
-async def together(coroutines: Iterable[Coroutine[Any, Any, None]]) -> None:
-    """If one fails, the others are stopped."""
+async def together(coroutines: Iterable[Coroutine[Any, Any, T]]) -> list[T]:
+    """Their results. If one fails, the others are stopped."""
     with first_error():
         async with asyncio.TaskGroup() as group:
-            for each in coroutines:
-                group.create_task(each)
+            tasks = [group.create_task(each) for each in coroutines]
+    return [each.result() for each in tasks]
 
 
 @contextmanager

@@ -202,7 +202,7 @@ class Secede(Message):
 
 
 class Away(Message):
-    """One of Dask's readers waits for storage, and runs nothing until Back has been answered."""
+    """A task waits for storage. It runs no more of a user's code, unless Back has been answered."""
 
 
 class Back(Message):

@@ -37,6 +37,7 @@ class Link:
         self.task: int | None = None  # the running task's key; the worker listens only then
         self.group = 0  # of that task
         self.seconds_waited = 0.0  # by that task, for what similar ones won't wait for
+        self.has_left_slot = False  # that task has, so this process may not go on to another
         self._descriptor = descriptor
         self._readable = select.poll()
         self._readable.register(descriptor, select.POLLIN)
@@ -77,7 +78,8 @@ class Link:
         body = self._encode((outcome, held, page.peak, page.free_heap, time.time()))
         is_plain = type(outcome) is Result and not (outcome.tainted or outcome.keeps)
         is_plain = is_plain and held - page.free_heap <= self._most_held
-        board, suit = self._board, self._suit if is_plain else 0
+        board, suit = self._board, self._suit if is_plain and not self.has_left_slot else 0
+        self.has_left_slot = False
         with self.lock:
             taken = self._go_on(
                 board.address, self._home, self._card, body, len(body), suit, self._sent

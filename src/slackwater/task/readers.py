@@ -1,11 +1,15 @@
-"""Tells the worker while one of Dask's readers waits for storage: see core/worker/lending.py.
+"""Tells the worker while one of Dask's readers or writers waits: see core/worker/lending.py.
 
 fsspec and zarr each have one function through which a thread waits for their event loop. The
 task's stack shows whose wait it is. No slot is given up while a function of the user's is on it.
+
+A writer gives its slot up only in a wait after which its task runs nothing more, and for good. If it
+had to wait for a slot it might be started again, though it has committed.
 """
 
 from __future__ import annotations
 
+import enum
 import functools
 import sys
 import threading
@@ -21,14 +25,15 @@ from slackwater.task.link import Link
 from slackwater.task.process import file_systems
 from slackwater.task.process.stacks import current_frames
 
-LOOK_SECONDS = 0.01  # between looks at a wait
+LOOK_SECONDS = 0.003  # between looks at a wait
 MOST_BUSY = 0.25  # of a core, for a process that only waits
 _OURS = {"dask", "slackwater"}
 _READERS = {
     *("getter", "read_block_from_file", "file_to_blocks", "read_json_file", "read_json_chunk"),
-    *("read_partition", "_fragment_to_table", "_are_alike", "read_each", "open_parquet"),
+    *("read_partition", "_fragment_to_table", "_are_alike", "read_each", "open_each"),
     "_read_block",
 }
+_WRITERS = {("slackwater.objects.uploads", "__exit__"), ("dask.array.core", "load_store_chunk")}
 _LIBRARIES = {
     *("fsspec", "s3fs", "gcsfs", "adlfs", "zarr", "xarray", "pandas", "pyarrow", "numpy", "toolz"),
     *("contextlib", "functools", "threading", "concurrent", *_OURS),
@@ -39,6 +44,11 @@ _WAITS_FOR_THREADS = (
     "dask.dataframe.io.parquet.arrow",
     "slackwater.task.plugins.arrow_datasets",
 )
+
+
+class Role(enum.Enum):
+    READER = enum.auto()
+    LAST_WRITER = enum.auto()  # its step ends with this call
 
 
 class Readers:
@@ -103,13 +113,17 @@ class Readers:
             if task is None or task is not worker.task or task.access or task.is_ending:
                 return False
             main = threading.main_thread().ident or 0
-            if self._away is not task:
+            if self._away is not task and not self._link.has_left_slot:
                 with current_frames() as frames:
-                    if not is_reading(frames[main], thread == main):
-                        return False
-                if self._come_back not in task.at_end:
-                    task.at_end.append(self._come_back)
-                self._away = task
+                    role = role_of(frames[main], thread == main)
+                if role is Role.READER:
+                    if self._come_back not in task.at_end:
+                        task.at_end.append(self._come_back)
+                    self._away = task
+                elif role is Role.LAST_WRITER and task.is_in_last_step:
+                    self._link.has_left_slot = True
+                else:
+                    return False
                 self._link.send(Away())
             return thread != main
         finally:
@@ -125,19 +139,22 @@ class Readers:
                 self._away = None
 
 
-def is_reading(frame: FrameType | None, waits_itself: bool) -> bool:
-    """Whether a task with this stack is in one of Dask's readers, and in no code of the user's.
+def role_of(frame: FrameType | None, waits_itself: bool) -> Role | None:
+    """What a task with this stack is, if it is in no code of the user's.
 
     Arrow reads on threads of its own, while the call that started them waits.
     """
-    found = False
+    found = None
     while frame is not None:
         module = str(frame.f_globals.get("__name__"))
         if module == "slackwater.task.execution":
             return found
         package = module.partition(".")[0]
         if package not in _LIBRARIES or not (waits_itself or module.startswith(_WAITS_FOR_THREADS)):
-            return False
-        found |= package in _OURS and frame.f_code.co_name in _READERS
+            return None
+        if package in _OURS and frame.f_code.co_name in _READERS:
+            found = Role.READER
+        elif (module, frame.f_code.co_name) in _WRITERS and not frame.f_locals.get("return_stored"):
+            found = found or Role.LAST_WRITER
         frame, waits_itself = frame.f_back, True
-    return False
+    return None

@@ -138,6 +138,7 @@ class Task:
         self.cut: Detour | None = None
         self.may_repeat_draws = False  # of another task that was given the same generator
         self.has_seceded = False  # by `secede`, and not only for one wait
+        self.is_in_last_step = False
         self.is_ending = False  # so `at_end` may have been called already
         self._link = link
         self._intents: dict[str, int] = {}  # how many, by target: a chain may write one twice

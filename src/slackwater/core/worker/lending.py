@@ -1,7 +1,8 @@
 """Lends the slot of one of Dask's readers while it waits for storage, so that its core has work.
 
 The reader keeps its process and its memory, and goes on only once it has a slot again. So no more
-tasks run than there are slots. See journal/waiting-for-storage.md.
+tasks run than there are slots. A writer that only waits for its commit needs none again.
+See journal/waiting-for-storage.md.
 """
 
 from __future__ import annotations
@@ -50,19 +51,25 @@ class Lending:
     def back(self, slot: Process) -> None:
         if slot not in self._away:
             return self._slots.tell(slot, Granted())
+        self._back[slot] = self._end_wait(slot)
+
+    def _end_wait(self, slot: Process) -> Task:
         (task, since), now = self._away.pop(slot), self._store.now
         self._waited[task] = self._waited.get(task, 0.0) + now - since
-        self._in_all, self._latest = self._in_all + now - since, now
-        self._back[slot], slot.has_lent = task, False
+        self._in_all, self._latest, slot.has_lent = self._in_all + now - since, now, False
+        return task
 
     def finished(self, task: Task, seconds: float) -> None:
+        for slot in [each for each, (its, _) in self._away.items() if its is task]:
+            self._end_wait(slot)
         is_brief = seconds - self._waited.pop(task, 0.0) < BRIEF_SECONDS
         self._is_brief[task.run.group] = is_brief
 
     def advance(self, is_short: bool) -> None:
         """Comes before tasks are started. `is_short` says that some task lacks memory."""
         slots, present = self._slots, set(self._slots.all)
-        self._away = {p: e for p, e in self._away.items() if p.task is e[0] and p in present}
+        for slot in [p for p, e in self._away.items() if p.task is not e[0] or p not in present]:
+            self._end_wait(slot)
         self._back = {p: task for p, task in self._back.items() if p.task is task and p in present}
         free = slots.count - len(self._running()) if self._back else 0
         for slot in sorted(self._back, key=lambda each: each.started)[: max(free, 0)]:

@@ -23,7 +23,7 @@ from slackwater.config.limits import MIB
 from slackwater.dask_compat.batches import sizes
 from slackwater.dask_compat.batches.partitions import AgainError, File, Handed, Spooled
 from slackwater.dask_compat.batches.pipeline import taken
-from slackwater.dask_compat.reading.parquet import LISTED, open_parquet, read_each
+from slackwater.dask_compat.reading.parquet import LISTED, open_each, read_each
 from slackwater.exchange import sharing
 from slackwater.exchange.slices import CannotSliceError
 
@@ -38,11 +38,15 @@ def read_parquet(reader: Any, parts: list[Any], column: Any, are_joined: bool) -
     """`reader` is Dask's function for each part. With a `column`, a series."""
     source = _Parquet(column, reader, parts, are_joined)
     if all(type(each) is dict for each in parts) and _most_bytes(reader.fs, parts) > sizes.room():
-        found = [_measured(reader, *each["piece"][:2]) for each in parts]
+        opened = open_each(reader, parts)
+        footers = [each.footer for each in opened] if opened else [None] * len(parts)
+        pairs = zip(parts, footers, strict=True)
+        found = [_measured(reader, *part["piece"][:2], footer) for part, footer in pairs]
         rows, size = map(sum, zip(*found, strict=True))
         if PEAK * size > sizes.room():
             source.row_bytes = size // rows + 1
             return source
+        source.opened = opened
     return Handed(source.whole())
 
 
@@ -58,10 +62,12 @@ def _groups_of(footer: Any, chosen: Any) -> list[int]:
     return list(range(footer.num_row_groups)) if chosen == [None] else chosen
 
 
-def _measured(reader: Any, path: str, chosen: Any) -> tuple[int, int]:
+def _measured(reader: Any, path: str, chosen: Any, footer: Any = None) -> tuple[int, int]:
     """Its rows, and about how many bytes they take. Text is far shorter in a dictionary."""
-    with open_parquet(reader.fs, path, row_groups=[]) as file:
-        footer, names = pq.read_metadata(file), {*reader.columns, *(reader.index or ())}
+    if footer is None:
+        with reader.fs.open(path, "rb") as file:
+            footer = pq.read_metadata(file)
+    names = {*reader.columns, *(reader.index or ())}
     groups = list(map(footer.row_group, _groups_of(footer, chosen)))
     columns = (footer.schema.column(at).path for at in range(footer.num_columns))
     places = [at for at, e in enumerate(columns) if e in names or e.partition(".")[0] in names]
@@ -89,11 +95,12 @@ class _Parquet(File):
     parts: list[Any]
     are_joined: bool  # by Dask's `concat`, even if there is only one
     row_bytes: int = 0
+    opened: Any = None  # what `open_each` gave
     witnesses: Any = None
     with_nulls: set[str] = field(default_factory=set)
 
     def frame(self) -> Any:
-        parts = read_each(self.reader, self.parts)
+        parts = read_each(self.reader, self.parts, self.opened)
         return concat(parts) if self.are_joined else parts[0]
 
     def frames(self) -> Iterator[Any]:

@@ -5,9 +5,7 @@ from __future__ import annotations
 import asyncio
 import copy
 from collections import deque
-from collections.abc import Iterator
 from concurrent.futures import Future
-from contextlib import contextmanager
 from typing import TYPE_CHECKING, Any
 
 import fsspec.asyn
@@ -20,9 +18,11 @@ from slackwater.objects import is_plain_s3
 
 if TYPE_CHECKING:
     from slackwater.objects.files import File
+    from slackwater.objects.parquet import Parquet
 
 LISTED = "listed"  # in a part: its file's size and ETag, and whether other parts have some of it
-MOST_FILTERED_AHEAD = 3  # files. Without filters, their frames will take more room than they do
+# Files. Without filters, their frames will take more room than they do.
+MOST_AHEAD, MOST_FILTERED_AHEAD = 16, 4
 
 
 def install(core: Any) -> None:
@@ -36,27 +36,22 @@ def _call(original: Any, reader: Any, part: Any) -> Any:
     return read_each(reader, [part])[0]
 
 
-def read_each(reader: Any, parts: list[Any]) -> list[Any]:
+def read_each(reader: Any, parts: list[Any], opened: list[Parquet] | None = None) -> list[Any]:
     """`reader(part)` for each. Later files are fetched while the first are decoded."""
     if not _suits(reader, parts):
         return [reader(part) for part in parts]
-    with _Ahead(reader, [each for part in parts for each in pieces_of(part)]) as ahead:
+    with _Ahead(reader, parts, opened) as ahead:
         ours = copy.copy(reader)
         ours.engine, ours.common_kwargs = _Engine, reader.common_kwargs | {"ahead": ahead}
         return [ours(part) for part in parts]
 
 
-@contextmanager
-def open_parquet(
-    fs: Any, path: str, columns: list[str] | None = None, row_groups: list[int] | None = None
-) -> Iterator[Any]:
-    """A file to read those from. On S3 it is one version, and they have been fetched."""
-    if not is_plain_s3(fs):
-        with fs.open(path, "rb") as file:
-            yield file
-        return
-    with fsspec.asyn.sync(fs.loop, _fetched, fs, path, None, columns, row_groups) as file:
-        yield file
+def open_each(reader: Any, parts: list[Any]) -> list[Parquet] | None:
+    """The files with their footers, for a look before `read_each`. None if it fetches nothing."""
+    if not _suits(reader, parts):
+        return None
+    ahead = _Ahead(reader, parts, None)
+    return list(fsspec.asyn.sync(reader.fs.loop, ahead.open_all))
 
 
 def pieces_of(part: Any) -> list[Any]:
@@ -76,26 +71,55 @@ def _suits(reader: Any, parts: list[Any]) -> bool:
 class _Ahead:
     """The files of one task, in the order in which Dask will read them."""
 
-    def __init__(self, reader: Any, pieces: list[Any]) -> None:
+    def __init__(self, reader: Any, parts: list[Any], opened: list[Parquet] | None) -> None:
         options, self._fs = reader.common_kwargs, reader.fs
         filters = options.get("filters") or []
         tested = [each[0] for each in flatten(filters, container=list)]
         names = {*reader.columns, *(reader.index or ()), *tested}
         self._columns = None if names.issuperset(options["schema"].names) else names
-        self._most = MOST_FILTERED_AHEAD if filters else len(pieces)
-        self._waiting, self._started = deque(pieces), deque[Future["File"]]()
+        self._waiting = deque(each for part in parts for each in pieces_of(part))
+        self._is_alone = len(self._waiting) == 1  # so nothing else fills its waits
+        self._most = MOST_FILTERED_AHEAD if filters else MOST_AHEAD
+        self._opened, self._started = opened, deque[Future["Parquet"]]()
+
+    async def open_all(self) -> list[Parquet]:
+        from slackwater.objects.clients import together
+
+        return await together(self._get(each, only_opens=True) for each in self._waiting)
 
     def take(self) -> File:
         while self._waiting and len(self._started) < self._most:
-            piece = self._waiting.popleft()
-            path, groups, _ = piece["piece"]
-            groups = list(groups) if isinstance(groups, list | tuple) else [groups]
-            wanted = self._columns, None if groups == [None] else groups
-            work = _fetched(self._fs, path, piece.get(LISTED), *wanted)
+            work = self._get(self._waiting.popleft(), self._opened.pop(0) if self._opened else None)
             self._started.append(asyncio.run_coroutine_threadsafe(work, self._fs.loop))
         if not (first := self._started.popleft()).done():
             fsspec.asyn.sync(self._fs.loop, _awaited, first)
-        return first.result()
+        return first.result().file
+
+    async def _get(
+        self, piece: Any, opened: Parquet | None = None, only_opens: bool = False
+    ) -> Parquet:
+        """A file that is all in one part may have been replaced since it was listed, as on Dask."""
+        from slackwater.objects.parquet import Parquet
+        from slackwater.objects.ranges import Replaced, Version
+
+        (path, groups, _), listed = piece["piece"], piece.get(LISTED)
+        groups = list(groups) if isinstance(groups, list | tuple) else [groups]
+        version = Version(self._fs, path, *listed[:2]) if listed else None
+        file = opened or Parquet(
+            version or await Version.latest(self._fs, path),
+            self._columns,
+            None if groups == [None] else groups,
+        )
+        try:
+            if only_opens:
+                await file.open(self._is_alone)
+            else:
+                await file.fetch(opened is not None, self._is_alone)
+        except Replaced:
+            if not listed or listed[2]:
+                raise
+            return await self._get({"piece": piece["piece"]}, None, only_opens)
+        return file
 
     def __enter__(self) -> _Ahead:
         return self
@@ -108,25 +132,6 @@ class _Ahead:
 
 async def _awaited(future: Future[Any]) -> None:
     await asyncio.wrap_future(future)
-
-
-async def _fetched(fs: Any, path: str, listed: Any, columns: Any, groups: Any) -> File:
-    """A file that is all in one part may have been replaced since it was listed, as on Dask."""
-    from slackwater.objects import files, parquet
-    from slackwater.objects.ranges import Replaced, Version
-
-    version = Version(fs, path, *listed[:2]) if listed else await Version.latest(fs, path)
-    file = files.File(version)
-    try:
-        if (columns is None and groups is None) or version.size <= parquet.SMALL:
-            await file.fetch([(0, version.size)])
-        elif (footer := await parquet.fetch_footer(file)) is not None:
-            await parquet.fetch_chunks(file, footer, columns, groups)
-    except Replaced:
-        if not listed or listed[2]:
-            raise
-        return await _fetched(fs, path, None, columns, groups)
-    return file
 
 
 class _Engine(ArrowDatasetEngine):
