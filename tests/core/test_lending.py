@@ -89,3 +89,12 @@ def test_it_starts_again_if_the_borrower_waits_for_a_lock_and_its_group_lends_no
 def test_a_task_that_may_run_only_once_lends_nothing():
     node = with_a_reader(once=True)
     assert node.running == [2]
+
+
+def test_a_writer_ends_with_no_slot_and_its_process_then_waits_for_one():
+    node = with_a_reader()
+    node.run(4)
+    for _ in range(14):
+        node.wait(0.5)
+    node.finishes(0)
+    assert node.running == [3] and not any(each.has_lent for each in node.machine.slots.all)

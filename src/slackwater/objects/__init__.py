@@ -14,4 +14,4 @@ from typing import Any
 def is_plain_s3(fs: Any) -> bool:
     """Whether this package may stand in for the file system's own methods."""
     kind = getattr(sys.modules.get("s3fs.core"), "S3FileSystem", None)
-    return type(fs) is kind and not (fs.version_aware or fs.cache_regions)
+    return type(fs) is kind and not (fs.version_aware or fs.cache_regions or fs.max_concurrency < 2)

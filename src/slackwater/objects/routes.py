@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+from contextlib import suppress
 from typing import Any
 
 from slackwater.objects import is_plain_s3
@@ -27,7 +28,9 @@ def install(s3fs: Any) -> None:
         from slackwater.objects import uploads
 
         if sources.is_signing and uploads.suits(fs) and not (args or kwargs):
-            kwargs["chunksize"] = max(uploads.PART, len(data) // uploads.PARTS_A_SIZE)
+            size = max(uploads.PART, len(data) // uploads.PARTS_A_SIZE)
+            with suppress(FileNotFoundError):  # as when its commit's answer was lost
+                return await pipe(fs, path, data, chunksize=size)
         return await pipe(fs, path, data, *args, **kwargs)
 
     @functools.wraps(fetch)

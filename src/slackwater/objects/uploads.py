@@ -88,6 +88,16 @@ class Upload:
         self._begun: Future[Any] | None = None
         self._parts: list[Future[Any]] = []
 
+    def ask_if_there(self) -> Future[bool]:
+        """Whether it will replace an object that the user may see."""
+
+        async def is_there() -> bool:
+            with suppress(FileNotFoundError, PermissionError):
+                return bool(await self._fs._call_s3("head_object", **self._name))
+            return False
+
+        return self._behind.start(self._fs, is_there())
+
     def seekable(self) -> bool:
         return False
 

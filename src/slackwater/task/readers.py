@@ -3,8 +3,8 @@
 fsspec and zarr each have one function through which a thread waits for their event loop. The
 task's stack shows whose wait it is. No slot is given up while a function of the user's is on it.
 
-A writer gives its slot up only in a wait after which its task runs nothing more, and for good. If it
-had to wait for a slot it might be started again, though it has committed.
+A writer gives its slot up only in a wait after which its task runs nothing more, and for good. If
+it had to wait for a slot it might be started again, though it has committed.
 """
 
 from __future__ import annotations

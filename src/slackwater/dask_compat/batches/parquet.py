@@ -40,8 +40,8 @@ def read_parquet(reader: Any, parts: list[Any], column: Any, are_joined: bool) -
     if all(type(each) is dict for each in parts) and _most_bytes(reader.fs, parts) > sizes.room():
         opened = open_each(reader, parts)
         footers = [each.footer for each in opened] if opened else [None] * len(parts)
-        pairs = zip(parts, footers, strict=True)
-        found = [_measured(reader, *part["piece"][:2], footer) for part, footer in pairs]
+        pairs = zip((each["piece"] for each in parts), footers, strict=True)
+        found = [_measured(reader, piece[0], piece[1], footer) for piece, footer in pairs]
         rows, size = map(sum, zip(*found, strict=True))
         if PEAK * size > sizes.room():
             source.row_bytes = size // rows + 1

@@ -55,6 +55,7 @@ class Replacement:
     def __init__(self, fs: Any, path: str, was_there: bool = False) -> None:
         self._fs, self._path, self._was_there = fs, path, was_there
         self._head, self._digest = b"", xxhash.xxh3_64()
+        self.is_there_at_first = self._is_there  # which a store may be asked beforehand
 
     def add(self, data: Any) -> None:
         view, wanted = memoryview(data).cast("B"), _GZIP_HEADER_BYTES - len(self._head)
@@ -63,7 +64,7 @@ class Replacement:
 
     def before_commit(self) -> None:
         self._digest.update(self._head[:4] if self._head.startswith(_GZIP) else self._head)
-        if sources.may_update_again or not (self._was_there or self._is_there()):
+        if sources.may_update_again or not (self._was_there or self.is_there_at_first()):
             return
         if not is_as_before(self._path, self._digest.intdigest()) and self._is_there():
             raise _changed(self._path)

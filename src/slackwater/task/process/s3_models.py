@@ -1,4 +1,4 @@
-"""Reads botocore's descriptions of S3 in a parent, or each fork would for its first client."""
+"""Reads botocore's descriptions of S3 and its certificates in a parent, or each fork would."""
 
 from __future__ import annotations
 
@@ -24,3 +24,20 @@ def load_for_forks() -> None:
             return create()
 
     module.create_loader = create_loader
+    _load_certificates()
+    importlib.import_module("slackwater.objects.ranges")
+
+
+def _load_certificates() -> None:
+    """The usual ones, which take 60 ms even if a client then has no use for TLS."""
+    kind = importlib.import_module("aiobotocore.httpsession").AIOHTTPSession
+    build = kind._build_verify_context
+    ready = [build(kind())]
+
+    def build_context(session: Any) -> Any:
+        try:
+            return ready.pop() if session._verify is True else build(session)
+        except IndexError:
+            return build(session)
+
+    kind._build_verify_context = build_context
