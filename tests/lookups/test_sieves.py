@@ -7,10 +7,12 @@ import numpy as np
 import pandas as pd
 import pytest
 
+from slackwater.dask_compat.exchanges import files
 from slackwater.dask_compat.lookups import sieves, sifting
 from slackwater.exchange import sharing
 
 from ..exchange.test_differential import SEEDS, check, describe_with_blocks, parts, random_frame
+from ..exchange.test_files import write
 from .test_against_pandas import KINDS, two_kinds
 
 pytestmark = pytest.mark.skipif(not sifting.IS_EXACT, reason="nothing is sifted")
@@ -73,3 +75,24 @@ def test_keys_that_would_not_fit_make_no_sieve(monkeypatch):
     monkeypatch.setattr(sieves, "memory_limit", lambda: 100_000)
     assert sieves.sieve_of(*[sieves.hashes_of(frame, "k", 4)] * 4) is not None
     assert sieves.sieve_of(*[sieves.hashes_of(frame, "k", 5)] * 5) is None
+
+
+@pytest.mark.parametrize("seed", SEEDS[:6])
+def test_files_are_sifted_one_by_one(seed, tmp_path, monkeypatch):
+    pick, sent, sifted = random.Random(seed), [], sieves.sifted
+    for name in "large", "small":
+        (tmp_path / name).mkdir()
+        write(tmp_path / name, pick, is_uneven=seed % 2)
+    monkeypatch.setattr(files, "LEAST_APART", 0)
+    monkeypatch.setattr(dd.dask_expr._expr, "optimize_blockwise_fusion", lambda expr: expr)
+    monkeypatch.setattr(sifting, "LEAST_UNSIFTED", 1)
+    monkeypatch.setattr(sifting, "LEAST_RATIO", 0)
+    monkeypatch.setattr(sieves, "sifted", lambda *a: sent.append(a[1]) or sifted(*a))
+
+    def build():
+        large = dd.read_parquet(tmp_path / "large")[["k", "x", "n"]]
+        small = dd.read_parquet(tmp_path / "small")[["k", "y"]].partitions[:4]
+        return large.merge(small[small.y > 0.7], on="k", broadcast=False)
+
+    check(build, describe, all_hops=[1])
+    assert len(sent) == len(list((tmp_path / "large").iterdir())) and any(sent)

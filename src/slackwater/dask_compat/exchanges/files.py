@@ -24,6 +24,7 @@ from slackwater.dask_compat.exchanges.indexes import are_columns, users_of
 from slackwater.dask_compat.exchanges.merges import is_constant
 from slackwater.dask_compat.expansion.folded import each_of, item
 from slackwater.dask_compat.expansion.frames import parts_of_files
+from slackwater.dask_compat.lookups.sifting import Sieve, Sifted
 
 LEAST_APART = 2 * MIB  # about what is read of a file, for it to be worth its own steps
 MOST_APART = 512  # partitions; more keep any cluster busy as they are
@@ -42,7 +43,8 @@ class Files:
         self.layers: dict[str, Layer] = {}  # in place of these expressions' own
         self.parts: dict[str, list[list[Any]]] = {}  # the keys of each partition's files
         self._users = users_of(exprs)
-        bare = {each.frame._name for each in shuffles if len(self._users[each.frame._name]) == 1}
+        sources = (e.frame.frame if type(e.frame) is Sifted else e.frame for e in shuffles)
+        bare = {each._name for each in sources if self._has_one_taker(each)}
         for read in exprs:
             if type(read) is FusedIO and (files := _files(read)):
                 regions = self._regions(read)
@@ -52,6 +54,13 @@ class Files:
                     self._read_apart(shuffled[0], files)
                 elif filtered:
                     self._filter_each(filtered[0], files)
+        for expr in exprs:
+            if type(expr) in (Sieve, Sifted) and (parts := self.parts.get(expr.frame._name)):
+                self.layers[expr._name], self.parts[expr._name] = expr.by_file(parts)
+
+    def _has_one_taker(self, expr: Any) -> bool:
+        """Beside any sieves, which can take each file too."""
+        return sum(type(each) is not Sieve for each in self._users[expr._name]) == 1
 
     def _regions(self, read: Any) -> list[list[Any]]:
         """The read and row-wise operations, of which only the last, a frame, is used elsewhere.

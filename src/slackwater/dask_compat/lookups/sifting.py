@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections import defaultdict
 from collections.abc import Iterator
 from functools import cached_property
+from itertools import chain
 from typing import Any, ClassVar
 
 from dask.dataframe.dask_expr._expr import Expr, Fused, Projection
@@ -27,8 +28,11 @@ LEAST_UNSIFTED = 16  # partitions: with fewer takers of an input, `graph.fusion`
 IS_EXACT = tuple(map(int, pandas_version.split(".")[:2])) >= (3, 1)
 _DROPPED = {"inner": (0, 1), "leftsemi": (0,), "left": (1,), "right": (0,)}  # sides, if unmatched
 
+Layer = dict[Any, Any]
+Files = list[list[Any]]
 
-class _Sieve(Constant):
+
+class Sieve(Constant):
     """Its second partition is None."""
 
     _parameters: ClassVar[list[str]] = ["frame", "labels"]
@@ -37,17 +41,23 @@ class _Sieve(Constant):
     def _name(self) -> str:
         return f"sieve-{tokenize(self.frame._name, self.labels)}"
 
-    def _layer(self) -> dict[Any, Any]:
-        name, count = self._name, self.frame.npartitions
+    def _layer(self) -> Layer:
+        return self._of(self.frame.__dask_keys__())
+
+    def by_file(self, files: Files) -> tuple[Layer, Files]:
+        """If each of the frame's partitions is left in parts, with these keys."""
+        return self._of(list(chain.from_iterable(files))), []
+
+    def _of(self, keys: list[Any]) -> Layer:
+        name, given = self._name, (self.labels, len(keys))
         parts = [
-            Task((f"hashes-{name}", at), sieves.hashes_of, TaskRef(key), self.labels, count)
-            for at, key in enumerate(self.frame.__dask_keys__())
+            Task((f"hashes-{name}", *k[1:]), sieves.hashes_of, TaskRef(k), *given) for k in keys
         ]
         sieve = Task((name, 0), sieves.sieve_of, *(each.ref() for each in parts))
         return {each.key: each for each in (*parts, sieve, Task((name, 1), type(None)))}
 
 
-class _Sifted(Expr):
+class Sifted(Expr):
     """The last few partitions are not, so that slots have work while the sieve is being made."""
 
     _parameters: ClassVar[list[str]] = ["frame", "sieve", "arguments", "unsifted"]
@@ -71,6 +81,17 @@ class _Sifted(Expr):
     def _task(self, name: Any, index: Any) -> Task:
         sieve = TaskRef((self.sieve._name, item(self._sieves, index)))
         return Task(name, sieves.sifted, TaskRef((self.frame._name, index)), sieve, *self.arguments)
+
+    def by_file(self, files: Files) -> tuple[Layer, Files]:
+        """As for a sieve, with the keys of its own parts."""
+        keys, layer = list(chain.from_iterable(files)), {}
+        for at, key in enumerate(keys):
+            own, sieve = (
+                (self._name, *key[1:]),
+                (self.sieve._name, int(len(keys) - at <= self.unsifted)),
+            )
+            layer[own] = Task(own, sieves.sifted, TaskRef(key), TaskRef(sieve), *self.arguments)
+        return layer, [[(self._name, *key[1:]) for key in each] for each in files]
 
 
 def sifted_sides(top: Any) -> dict[str, Any]:
@@ -108,7 +129,7 @@ def _large_and_small(merge: Any) -> tuple[Any, Any, Any] | None:
         large, small = sides[at].frame.frame, sides[1 - at].frame.frame
         is_large = merge.npartitions == large.npartitions >= LEAST_RATIO * small.npartitions
         if is_large and large.npartitions >= 2 * LEAST_UNSIFTED and _are_apart(large, small):
-            return sides[at], on[at], new(_Sieve, small, on[1 - at])
+            return sides[at], on[at], new(Sieve, small, on[1 - at])
     return None
 
 
@@ -127,7 +148,7 @@ def _sifted(side: Any, labels: Any, sieve: Any, unsifted: int) -> Any:
     shuffle = side.frame
     arguments = [labels, shuffle.partitioning_index, shuffle.npartitions_out]
     return _with_frame(
-        side, _with_frame(shuffle, new(_Sifted, shuffle.frame, sieve, arguments, unsifted))
+        side, _with_frame(shuffle, new(Sifted, shuffle.frame, sieve, arguments, unsifted))
     )
 
 
