@@ -82,9 +82,9 @@ def program(pick):
     return run
 
 
-def check(monkeypatch, pick, build, cap=None, describe=describe):
+def check(monkeypatch, pick, build, cap=None, batch=1 / 4):
     """Returns how many times each class of source was run to its end."""
-    cap, ended = cap or pick.choice([8_000, 20_000, 50_000]), Counter()
+    cap, ended = cap or pick.choice([15_000, 30_000, 60_000]), Counter()
     spooled = pipeline._Pass.spooled
 
     def counted(run, wanted):
@@ -93,6 +93,8 @@ def check(monkeypatch, pick, build, cap=None, describe=describe):
         return found
 
     monkeypatch.setattr(sizes, "memory_limit", lambda: cap)
+    monkeypatch.setattr(sizes, "BATCH", batch)
+    monkeypatch.setattr(sizes, "BUCKET", 1.0)  # with fewer pieces, which would take long
     monkeypatch.setattr(pipeline._Pass, "spooled", counted)
     if pick.random() < 0.7:  # as when it is computed, and not persisted
         monkeypatch.setattr(dd.dask_expr._expr, "optimize_blockwise_fusion", lambda expr: expr)

@@ -42,9 +42,9 @@ STEPS = [
 ENDS = [
     lambda x: x.rechunk({0: 3}),
     lambda x: x.rechunk({0: -1, 2: 2}),
-    lambda x: da.nanquantile(x.rechunk({0: -1}), [0.1, 0.5], axis=0),
+    lambda x: da.nanquantile(x.rechunk({2: -1}), [0.1, 0.5], axis=2),
     lambda x: da.nanmedian(x.rechunk({1: -1}), axis=1, keepdims=True),
-    lambda x: x.max(axis=(0, 2)),
+    lambda x: da.quantile(x.rechunk({0: -1, 2: -1}), 0.3, axis=(0, 2)),
     lambda x: da.nanargmin(x, axis=-1),
 ]
 
@@ -77,3 +77,19 @@ def test_an_input_that_is_assigned_to_later_keeps_its_values():
         first[:] = 0
         got = doubled.rechunk(10)
     np.testing.assert_array_equal(got.compute(scheduler="sync"), values * 2)
+
+
+@pytest.mark.parametrize("name", ["max", "median", "nanquantile"])
+def test_a_later_sum_adds_in_the_same_order(name):
+    file, shares = (
+        File(np.random.default_rng(0).random((30, 16, 20))),
+        [[0.1, 0.5]] * (name[0] == "n"),
+    )
+
+    def total():
+        chosen = getattr(da, name)(da.from_array(file, -1, name=False).T, *shares, axis=1)
+        return chosen.sum(axis=-2).compute(scheduler="sync")
+
+    with declaring():
+        got = total()
+    np.testing.assert_array_equal(got, total(), strict=True)

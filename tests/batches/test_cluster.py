@@ -16,7 +16,7 @@ from slackwater.exchange.blocks import FRAME
 from slackwater.exchange.stored import StoredSection
 from slackwater.runtime.worker.transfer.appending import Appending, checker
 
-PARTS, ROWS = 12, 100_000
+PARTS, ROWS = 13, 100_000
 
 
 def part(at):

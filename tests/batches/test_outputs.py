@@ -60,6 +60,17 @@ def test_a_sort(monkeypatch, seed):
     assert ended["_Sorted"] or seed % 2
 
 
+@seeds(9)
+def test_a_merge_of_two_large_sides(monkeypatch, seed):
+    pick = random.Random(seed)
+    kind = pick.choice(["int", "bool", "str", "known", "Tokyo", "Int32", "object text"])
+    left, right = table(pick, kind, 3, 150), table(pick, kind, 2, 150)
+    on, how = pick.choice([["a"], ["a", "t"], ["a", "k"]]), ["inner", "left", "right"][seed % 3]
+    merged = left.merge(right, how, on=on, suffixes=("", "2"), broadcast=False)
+    run = program(pick) if seed % 2 else lambda each: each
+    assert check(monkeypatch, pick, lambda: run(merged), 30_000)["Hashed"] or seed % 2
+
+
 GROUPED = {
     "distinct rows": lambda f, _: f[["a", "x"]].drop_duplicates(),
     "last rows": lambda f, out: f.drop_duplicates(["a", "t"], keep="last", split_out=out),

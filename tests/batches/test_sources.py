@@ -116,7 +116,7 @@ def test_a_csv_file_is_cut_where_pandas_infers_types_anew(monkeypatch, tmp_path)
         frame = dd.read_csv(path, blocksize=None, dtype={"name": "category"})
         return frame.assign(n=frame.n * 2)[["name", "n"]]
 
-    assert check(monkeypatch, random.Random(0), build, 16_000_000)["_Csv"]
+    assert check(monkeypatch, random.Random(0), build, 16_000_000, 1 / 24)["_Csv"]
 
 
 LATE_VALUES = [None, 1.5, "7", "text", True, [1, 2], {"in": 1}, 2**63]

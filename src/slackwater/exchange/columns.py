@@ -157,8 +157,8 @@ def _as_column(index: Any) -> Any:
 
 
 def same_dtype(one: Any, other: Any) -> bool:
-    if type(one) is not type(other):
-        return False
+    if one is other or type(one) is not type(other):
+        return one is other
     if isinstance(one, pd.CategoricalDtype):  # `==` would ignore the order of the categories
         alike = same_dtype(one.categories.dtype, other.categories.dtype)
         alike &= one.ordered == other.ordered and one.categories.identical(other.categories)

@@ -27,7 +27,7 @@ from slackwater.dask_compat.twins import stands_for
 LEAST_LARGE = 32 * MIB  # no worker finds a smaller chunk too large
 MOST_WHOLE = 1 / 3  # of a slot's memory
 PIECE = 1 / 16  # likewise
-_CHOICES = "quantile", "median", "min", "max", "argmin", "argmax"
+_CHOICES = "quantile", "median", "argmin", "argmax"  # whose results are in C order
 
 Chunks = tuple[tuple[int, ...], ...]
 Remake = Callable[[Chunks], Any]  # gives an array's values in chunks that divide its own
@@ -155,6 +155,12 @@ def _choice(original: Any, a: Any, *args: Any, **kwargs: Any) -> Any:
     if given.get("axis") is None or not given.get("out") is given.get("weights") is None:
         return made
     others = np.delete(np.arange(a.ndim), given["axis"]).tolist()
+    if (
+        original.__name__ == "nanquantile"
+        and np.ndim(given["q"])
+        and others != [*range(a.ndim - 1)]
+    ):
+        return made  # NumPy's is then in another order, which later sums would show
     pieces = _in_pieces(a, others)
     return made if pieces is a else _in_place_of(made, original(pieces, *args, **kwargs))
 

@@ -13,6 +13,7 @@ import pandas as pd
 from slackwater.dask_compat.batches import sizes
 from slackwater.dask_compat.batches.partitions import Spacing, Spooled
 from slackwater.dask_compat.batches.spool import Spool
+from slackwater.dask_compat.lookups.keys import Part, Words, is_arrow_text, text_of
 from slackwater.exchange import sharing
 from slackwater.exchange.rows import Numbers, offsets_of
 from slackwater.exchange.slices import CannotSliceError
@@ -57,9 +58,13 @@ class Buckets:
                 piece = frame.iloc[start:stop], numbers[start:stop]
                 self._pieces[bucket].append(self._spool.add(piece))
 
+    @property
+    def used(self) -> list[int]:
+        return sorted(self._pieces)
+
     def __iter__(self) -> Iterator[tuple[Any, Numbers]]:
         """Those that have rows, in order."""
-        lists = [self._pieces[each] for each in sorted(self._pieces)]
+        lists = [self._pieces[each] for each in self.used]
         pieces = self._spool.read(number for each in lists for number in each)
         for each in lists:
             yield _joined(*zip(*islice(pieces, len(each)), strict=True))
@@ -75,20 +80,23 @@ def dealt(keys: Iterator[tuple[Any, Any]], count: int) -> Buckets:
     for own, frame in keys:
         hashes = np.zeros(len(own), np.uint64)
         for _, column in own.items():
-            hashes = hashes * np.uint64(1_000_003) + _hashes(column)
+            _as_hashed(column).mix_into(hashes)
+        Words(np.zeros(len(own), np.int64)).mix_into(hashes)  # which mixes the last key's too
         numbers = np.arange(start, start := start + len(own))
-        buckets.add(frame, numbers, (hashes % np.uint64(count)).astype(np.intp))
+        buckets.add(frame, numbers, ((hashes >> np.uint64(32)) % np.uint64(count)).astype(np.intp))
     return buckets
 
 
-def _hashes(column: Any) -> Any:
-    """Unlike a shuffle's, for which all of these rows may be alike."""
-    if column.dtype == object:  # 1, 1.0 and True are equal
+def _as_hashed(column: Any) -> Part:
+    """Equal keys have equal forms. A shuffle's hash won't do, as these rows may all share it."""
+    if is_arrow_text(column.array):
+        return text_of(column.array)[0]
+    if column.dtype == object or column.dtype.kind == "c":  # 1, 1.0 and True are equal
         raise CannotSliceError
-    if column.dtype.kind in "fc":  # so are the two zeros, and all NaNs
-        column = pd.Series(column.to_numpy(complex, na_value=np.nan).real + 0.0).fillna(0.5)
-    hashes = pd.util.hash_pandas_object(column, False, hash_key=_HASH_KEY, categorize=False)
-    return pd.util.hash_array(hashes.to_numpy())
-
-
-_HASH_KEY = "slackwater-batch"
+    if column.dtype.kind == "f":  # so are the two zeros, and all NaNs
+        words = np.nan_to_num(column.to_numpy(float, na_value=0) + 0.0)
+    elif isinstance(column.dtype, np.dtype):
+        words = column.to_numpy().astype(np.int64)
+    else:
+        words = pd.util.hash_pandas_object(column, index=False).to_numpy()
+    return Words(np.ascontiguousarray(words).view(np.int64))

@@ -96,7 +96,7 @@ def _are_pandas_own(steps: Any) -> bool:
 def is_total(expr: Any) -> bool:
     """pandas leaves a column out if it is in the same memory as a series that is grouped by."""
     if not isinstance(expr, _groupby.GroupByChunk):
-        return isinstance(expr, _reductions.Chunk)
+        return isinstance(expr, _reductions.Chunk) and type(expr) is not _reductions.Aggregate
     series = (each._meta for each in expr.by if isinstance(each, _expr.Expr))
     names = (getattr(each, "name", None) for each in series)
     return expr.frame.ndim == 1 or set(expr.frame.columns).isdisjoint(names)

@@ -5,11 +5,13 @@ from __future__ import annotations
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import pandas as pd
 
 from slackwater.dask_compat.batches import sizes
+from slackwater.dask_compat.batches.hashed import Hashed
 from slackwater.dask_compat.batches.partitions import (
     AgainError,
     Source,
@@ -27,6 +29,7 @@ from slackwater.task.worker import let_go_of_inputs
 
 LEAST_SLICES = 4
 LONGEST = 32  # times the mean: only a merge that such rows would overfill is measured
+SMALL_COPIES = 4  # of the smaller side, that must fit for it to be merged whole with each slice
 WORKING_BYTES = 48  # that pandas takes for each row while it merges
 
 
@@ -47,6 +50,9 @@ class Join:
         large, small = sides[at], sides[1 - at]
         if not _rows(large) or (type(large) is Side and not large.is_uniform):
             return NotImplemented
+        if not self.index and SMALL_COPIES * _bytes(small)[1] > sizes.room():
+            with suppress(CannotSliceError):
+                return self._hashed(task, sides)
         other = small.whole() if type(small) is Side else whole_of(small)
         index = values[self.index] if self.index and task.kwargs["table"] != at else None
         known = index or index_of(other, self._labels(1 - at))
@@ -59,6 +65,26 @@ class Join:
             return task(given | dict(zip(self.sides, pair, strict=True)))
 
         return _Merged(slicing, merge, large)
+
+    def _hashed(self, task: Any, sides: list[Any]) -> Source:
+        are_uniform = all(type(each) is not Side or each.is_uniform for each in sides)
+        if self.how not in ("inner", "left", "right") or not are_uniform:
+            raise CannotSliceError
+
+        def batches(at: int) -> Iterator[Any]:
+            side, taken = sides[at], task.args[at]  # which may project it
+            rows = max(_rows(side) * sizes.batch_bytes() // _bytes(side)[1], 2)
+            for each in _slicer(side, rows)():
+                yield taken({self.sides[at]: each}) if callable(taken) else each
+
+        size = sum(_bytes(each)[1] + WORKING_BYTES * _rows(each) for each in sides)
+        count, merge = int(size / sizes.bucket_bytes()) + 1, partial(task.func, **task.kwargs)
+        hashed = Hashed(self.how, self.on, [batches(0), batches(1)], merge, count)
+        for each in sides:
+            if type(each) is Side:
+                each.close()
+        let_go_of_inputs()
+        return hashed
 
     def _labels(self, side: int) -> Any:
         return None if self.on[side] == [INDEX] else self.on[side]

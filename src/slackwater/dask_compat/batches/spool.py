@@ -1,12 +1,13 @@
 """Values that wait to be read again: in memory while they are few, and then on the worker's disk.
 
-The file bypasses the page cache, so that a spool takes no memory which the cap doesn't count. One
-value is written, or read ahead, while the task works on the next.
+The file bypasses the page cache, so that a spool takes no memory which the cap doesn't count.
+Values are written, or read ahead, while the task works on others.
 """
 
 from __future__ import annotations
 
 import os
+import threading
 import weakref
 from collections import deque
 from collections.abc import Iterable, Iterator
@@ -15,12 +16,15 @@ from typing import Any
 
 import numpy as np
 
-from slackwater.config.limits import PAGE
+from slackwater.config.limits import MIB, PAGE
 from slackwater.dask_compat.batches import sizes
 from slackwater.serialization import deserialize, serialize
 from slackwater.task import scratch
 from slackwater.task.data.outputs import write_all
 from slackwater.task.worker import note_cut
+
+THREADS = 3  # so that the disk has several of a bucket's pieces to read at once
+LEAST_WRITTEN = 2 * MIB
 
 
 class Spool:
@@ -32,7 +36,7 @@ class Spool:
         self._held: dict[int, memoryview] = {}  # by offset, until they are written
         self._writing: deque[tuple[Future[None], int]] = deque()
         self._descriptor: int | None = None
-        self._thread = ThreadPoolExecutor(1)  # which starts with its first call
+        self._threads = ThreadPoolExecutor(THREADS)  # which start as they are needed
 
     @property
     def is_on_disk(self) -> bool:
@@ -46,7 +50,8 @@ class Spool:
             pages[at : (at := at + len(part))] = part
         self._spans.append((self.size, stored.size))
         self.size += len(pages)
-        if self.is_on_disk or self.size > sizes.held_bytes():
+        most = min(LEAST_WRITTEN, sizes.batch_bytes()) if self.is_on_disk else sizes.held_bytes()
+        if self.size - next(iter(self._held)) > most:
             self._write_held()
         return len(self._spans) - 1
 
@@ -55,21 +60,26 @@ class Spool:
             for offset, size in map(self._spans.__getitem__, numbers):
                 yield deserialize(self._held[offset][:size], copy=True)
             return
+        if self._held:
+            self._write_held()
         self._wait(0)
-        coming: deque[Future[memoryview]] = deque()
-        for number in numbers:
-            coming.append(self._thread.submit(self._read, *self._spans[number]))
-            if len(coming) > 1:
-                yield deserialize(coming.popleft().result())
-        if coming:
-            yield deserialize(coming.popleft().result())
+        coming: deque[tuple[Future[memoryview], int]] = deque()
+        ahead = 0  # bytes, beyond the next value's
+        for offset, size in map(self._spans.__getitem__, numbers):
+            ahead += size * bool(coming)
+            coming.append((self._threads.submit(self._read, offset, size), size))
+            while ahead > sizes.batch_bytes() // 2:
+                yield deserialize(coming.popleft()[0].result())
+                ahead -= coming[0][1]
+        while coming:
+            yield deserialize(coming.popleft()[0].result())
 
     def _write_held(self) -> None:
         if self._descriptor is None:
             self._descriptor = scratch.direct_file()
-            weakref.finalize(self, _close, self._thread, self._descriptor)
+            weakref.finalize(self, _close, self._threads, self._descriptor)
         start = next(iter(self._held))
-        writing = self._thread.submit(_write, self._descriptor, start, [*self._held.values()])
+        writing = self._threads.submit(_write, self._descriptor, start, [*self._held.values()])
         self._writing.append((writing, start))
         self._held.clear()
         note_cut(0, self.size - start, 0.0)
@@ -102,10 +112,14 @@ def _write(descriptor: int, offset: int, parts: list[memoryview]) -> None:
     write_all(descriptor, offset, parts)
 
 
-def _close(thread: ThreadPoolExecutor, descriptor: int) -> None:
+def _close(threads: ThreadPoolExecutor, descriptor: int) -> None:
     """After any write that is under way, or that could land in the next file to be opened."""
-    try:
-        thread.submit(os.close, descriptor)
-    except RuntimeError:  # Python is exiting
-        return
-    thread.shutdown(wait=False)
+
+    def close() -> None:
+        threads.shutdown(cancel_futures=True)
+        os.close(descriptor)
+
+    if threading.current_thread() is threading.main_thread():
+        close()
+    else:  # perhaps one of those, which can't wait for itself
+        threading.Thread(target=close).start()
