@@ -7,6 +7,7 @@ import random
 from collections import Counter
 
 import dask
+import dask.array as da
 import dask.dataframe as dd
 import distributed  # noqa: F401 (Arrow's reader would import it while settings are changed)
 import numpy as np
@@ -16,6 +17,7 @@ from dask.task_spec import Task, TaskRef
 
 from slackwater import program
 from slackwater.dask_compat.collections import plan
+from slackwater.dask_compat.delayeds import optimise_delayed
 from slackwater.dask_compat.exchanges import declaring
 from slackwater.dask_compat.exchanges import files as apart
 from slackwater.dask_compat.expansion import folded
@@ -32,7 +34,7 @@ FILES = 7
 @pytest.fixture(autouse=True)
 def settings(monkeypatch):
     monkeypatch.setattr(folded, "LEAST_FOLDED", 2)
-    with dask.config.set(DASK_CONFIG), declaring():
+    with dask.config.set(DASK_CONFIG, delayed_optimize=optimise_delayed), declaring():
         yield
 
 
@@ -149,6 +151,27 @@ def test_a_frame_that_a_delayed_call_also_holds_runs_once(machine):
     again = dd.from_delayed(rows.to_delayed(optimize_graph=False), meta=rows._meta)
     (answer,) = machine.run(compiled(machine, dd.concat([rows, again])).batches()).values()
     assert len(answer) == 8 and answer.nunique() == 4
+
+
+@pytest.mark.parametrize("use", ["all", "one", "twice", "as an array", "elsewhere"])
+def test_a_frames_delayed_values_stay_folded(use, machine, monkeypatch):
+    counts, usual = [], Topology.__init__
+    monkeypatch.setattr(Topology, "__init__", lambda *e: counts.append(len(e[1])) or usual(*e))
+    rows = dd.from_map(part, range(60)).shuffle("k")
+    whole, parts = pd.concat(map(part, range(60))), rows.y.to_delayed()
+    sums = [dask.delayed(np.sum)(each) for each in parts]
+    if use == "one":
+        assert sums[0].compute(scheduler=machine.get) == sums[0].compute(scheduler="sync")
+        return
+    if use == "twice":
+        sums += [dask.delayed(len)(each) * 0 for each in rows.to_delayed()]
+    if use == "as an array":
+        sums = da.stack([da.from_delayed(each, (), int) for each in sums])
+    total = dask.delayed(sum)(sums)
+    if use == "elsewhere":
+        assert pickle.loads(pickle.dumps(total)).compute(scheduler="sync") == whole.y.sum()
+    assert total.compute(scheduler=machine.get) == whole.y.sum()
+    assert use not in ("all", "elsewhere") or max(counts) < 70  # the sums, and little else
 
 
 @pytest.mark.parametrize("way", ["same", "linked folder", "linked files", "elsewhere"])

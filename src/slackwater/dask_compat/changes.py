@@ -18,6 +18,7 @@ from slackwater.dask_compat import (
 )
 from slackwater.dask_compat.batches import arrays as pieces
 from slackwater.dask_compat.exchanges import arrays, bags, frames, writers
+from slackwater.dask_compat.expansion import delayed_frames
 from slackwater.dask_compat.reading import blocks
 from slackwater.dask_compat.writing import arrays as stores
 from slackwater.dask_compat.writing import csv, hdf, hiding, parquet, sql
@@ -48,6 +49,7 @@ def install() -> None:
     after_import("dask.bag.core", partitions.install)
     after_import("dask.dataframe.dask_expr", frames.install)
     after_import("dask.dataframe.dask_expr._expr", names.install_for_frames)
+    after_import("dask.dataframe.dask_expr", delayed_frames.install)
     after_import("dask.dataframe.dask_expr", seeds.install_for_frames)
     after_import("dask.dataframe.dask_expr.io.bag", seeds.install_for_frames_to_bags)
     after_import("dask.array._array_expr._backends", seeds.install_for_frames_to_arrays)

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import defaultdict
-from collections.abc import Hashable, Iterable, Mapping
+from collections.abc import Hashable, Iterable, Mapping, Sequence
 from math import prod
 from typing import Any
 
@@ -13,9 +13,11 @@ from dask.blockwise import Blockwise
 from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
 from dask.task_spec import DataNode, GraphNode
 
+from slackwater.dask_compat.expansion.delayed_frames import Partitions
 from slackwater.dask_compat.expansion.folded import (
     Each,
     Graph,
+    Unfolding,
     is_folded,
     keys_in,
     length,
@@ -39,14 +41,17 @@ def is_known(graph: Any) -> bool:
 
 
 def needed_tasks(
-    graph: HighLevelGraph, wanted: Iterable[Hashable], expanders: Mapping[Any, Expander]
+    graph: HighLevelGraph, wanted: Sequence[Hashable], expanders: Mapping[Any, Expander]
 ) -> Graph:
     """None of them is a legacy tuple. A key that the graph lacks is left for its user to miss."""
-    return _Culling(graph).run(wanted, expanders)
+    return _Culling(graph, len(graph.layers) + len(wanted)).run(wanted, expanders)
 
 
 class _Culling:
-    def __init__(self, graph: HighLevelGraph) -> None:
+    def __init__(self, graph: HighLevelGraph, users: int) -> None:
+        self._users = users  # about the most tasks that could take a frame's partitions
+        self._frames: list[Partitions] = []  # whose layers stay folded
+        self._taken: set[int] = set()  # their identities, once they are reached
         self._written: Graph = {}  # the tasks that exist already
         self._patterns: dict[Any, Any] = {}  # by name, each after those that it takes from
         self._wholes: dict[Any, RenamedTasks] = {}  # by output, until they are reached
@@ -72,10 +77,16 @@ class _Culling:
         if type(tasks) is RenamedTasks and tasks.outputs:
             self._wholes.update(dict.fromkeys(tasks.outputs, tasks))
             tasks = {key: tasks.tasks[key] for key in tasks.outputs}
-        self._written.update(tasks)
+        elif (
+            type(tasks) is Partitions
+            and stays_folded()
+            and tasks.is_worth_taking_whole(self._users)
+        ):
+            return self._frames.append(tasks)
+        self._written.update(tasks.unfolded if isinstance(tasks, Unfolding) else tasks)
 
     def __contains__(self, key: Any) -> bool:
-        return key in self._written or self._has_pattern(key)
+        return key in self._written or self._has_pattern(key) or any(key in e for e in self._frames)
 
     def _has_pattern(self, key: Any) -> bool:
         return type(key) is tuple and len(key) > 0 and key[0] in self._patterns
@@ -84,9 +95,8 @@ class _Culling:
         self._waiting += wanted
         made = self._made
         self._follow_written()
-        while (
-            self._asked or self._asked_together
-        ):  # once, unless the layers' dependencies are incomplete
+        # Once, unless the layers' dependencies are incomplete.
+        while self._asked or self._asked_together:
             for name, layer in reversed(self._patterns.items()):
                 if (blocks := self._new_blocks(name)) is not None:
                     self._add(expanders.get(name, expand)(layer, blocks), blocks)
@@ -141,6 +151,10 @@ class _Culling:
                 continue
             elif self._has_pattern(key):
                 self._asked[key[0]].append(key)
+            elif (frame := next((each for each in self._frames if key in each), None)) is not None:
+                if id(frame) not in self._taken:
+                    self._taken.add(id(frame))
+                    self._made |= frame.folded()
             elif whole := next((each for each in self._wholes.values() if key in each), None):
                 self._take(whole)
 

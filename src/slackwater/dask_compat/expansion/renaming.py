@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 from collections.abc import Iterable
-from functools import cached_property
 from itertools import filterfalse
 from typing import Any
 
@@ -14,39 +13,24 @@ from dask.task_spec import Alias, DataNode, Task, TaskRef
 from slackwater.dask_compat import native
 from slackwater.dask_compat.expansion.folded import (
     Graph,
-    Unfolding,
     folding,
     is_folded,
     keys_in,
-    length,
     take_layers,
     unfolded,
 )
-from slackwater.dask_compat.expansion.rows import Rows, settled
+from slackwater.dask_compat.expansion.rows import FoldedGraph, settled
 from slackwater.dask_compat.expansion.sizes import can_be_folded, chunk_bytes
 from slackwater.exchange.declaring import Meeting, Section
 
 
-class RenamedTasks(Unfolding):
+class RenamedTasks(FoldedGraph):
     """All that a collection's `outputs` need."""
 
     def __init__(self, graph: Graph, outputs: list[Any], outside: set[Any], sizes: Any) -> None:
-        self.layers, self.tasks = take_layers(graph), graph
+        super().__init__(graph, take_layers(graph))
         self.outputs, self.chunk_bytes = outputs, sizes
         self.outside = outside  # the keys that it uses but lacks
-
-    def folded(self) -> Graph:
-        return self.tasks | self.layers
-
-    @cached_property
-    def _rows(self) -> Rows:
-        return Rows(self.tasks, self.layers)
-
-    def __contains__(self, key: Any) -> bool:
-        return key in self._rows
-
-    def __len__(self) -> int:
-        return len(self.tasks) + sum(map(length, self.layers))
 
     def __reduce__(self) -> Any:
         return RenamedTasks, (self.unfolded, self.outputs, self.outside, self.chunk_bytes)

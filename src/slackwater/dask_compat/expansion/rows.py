@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections import defaultdict
 from collections.abc import Hashable, Mapping
 from contextlib import suppress
+from functools import cached_property
 from itertools import accumulate
 from typing import Any
 
@@ -12,7 +13,14 @@ import numpy as np
 from dask.task_spec import DataNode, GraphNode, TaskRef
 from numpy.typing import NDArray
 
-from slackwater.dask_compat.expansion.folded import Each, Graph, length, take_layers, unfolded
+from slackwater.dask_compat.expansion.folded import (
+    Each,
+    Graph,
+    Unfolding,
+    length,
+    take_layers,
+    unfolded,
+)
 from slackwater.dask_compat.legacy import modernise
 
 Numbers = NDArray[np.int32]
@@ -71,6 +79,29 @@ class Rows:
                     within &= (axis >= 0) & (axis < size)
                 found[within] = table[tuple(axis[within] for axis in indexes)]
         return found
+
+
+class FoldedGraph(Unfolding):
+    """A graph that is `settled`, as Dask may read it."""
+
+    def __init__(self, tasks: Graph, layers: Graph) -> None:
+        self.tasks, self.layers = tasks, layers
+
+    def folded(self) -> Graph:
+        return self.tasks | self.layers
+
+    @cached_property
+    def _rows(self) -> Rows:
+        return Rows(self.tasks, self.layers)
+
+    def __contains__(self, key: Any) -> bool:
+        return key in self._rows
+
+    def __len__(self) -> int:
+        return len(self.tasks) + sum(map(length, self.layers))
+
+    def __reduce__(self) -> Any:
+        return dict, (self.unfolded,)
 
 
 def _indexes(key: Any) -> tuple[Any, ...]:
