@@ -8,7 +8,7 @@ Profiles showed why. Dask made a new reader and writer for every partition, so n
 [mould](cost-of-the-client.md) applied. Each task was made, searched for shared objects, searched for paths
 and pickled, though it differed from its neighbour in one name and one number.
 
-FIGURES
+
 
 ## The design
 
@@ -82,4 +82,4 @@ Single runs on four cores of a busy machine. Times are the client's CPU seconds,
 
 ## What limits the rest
 
-LIMITS
+The scheduler does.
