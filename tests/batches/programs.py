@@ -87,8 +87,8 @@ def check(monkeypatch, pick, build, cap=None, batch=1 / 4):
     cap, ended = cap or pick.choice([15_000, 30_000, 60_000]), Counter()
     spooled = pipeline._Pass.spooled
 
-    def counted(run, wanted):
-        found = spooled(run, wanted)
+    def counted(run, *args):
+        found = spooled(run, *args)
         ended[type(run._source).__name__] += 1
         return found
 

@@ -16,7 +16,7 @@ from slackwater.exchange.blocks import FRAME
 from slackwater.exchange.stored import StoredSection
 from slackwater.runtime.worker.transfer.appending import Appending, checker
 
-PARTS, ROWS = 13, 100_000
+PARTS, ROWS = 7, 100_000
 
 
 def part(at):
@@ -27,7 +27,7 @@ def part(at):
 
 
 @pytest.mark.parametrize("is_sorted", [True, False])
-def test_a_partition_that_is_larger_than_the_cap_is_written(client, tmp_path, is_sorted):
+def test_a_partition_that_fills_most_of_the_cap_is_written(client, tmp_path, is_sorted):
     frame = dd.from_map(part, range(PARTS), meta=part(0)[:0])
     with client.as_current():
         frame = frame.sort_values(["k", "n"]) if is_sorted else frame.repartition(npartitions=1)

@@ -60,6 +60,19 @@ def test_a_sort(monkeypatch, seed):
     assert ended["_Sorted"] or seed % 2
 
 
+@pytest.mark.parametrize("is_sorted", [True, False])
+def test_rows_that_are_on_disk_go_straight_to_their_writer(monkeypatch, tmp_path, is_sorted):
+    frame, folders = table(pick := random.Random(0), "Tokyo", 4), ["ours", "dask's"]
+    frame = frame.sort_values(["k", "x"]) if is_sorted else frame.repartition(npartitions=1)
+
+    def build():
+        return frame.to_parquet(tmp_path / folders.pop(), compute=False, row_group_size=70)
+
+    assert "_Sorted" not in check(monkeypatch, pick, build, 10_000)
+    ours, theirs = ([e.read_bytes() for e in sorted(it.iterdir())] for it in tmp_path.iterdir())
+    assert ours == theirs
+
+
 @seeds(9)
 def test_a_merge_of_two_large_sides(monkeypatch, seed):
     pick = random.Random(seed)

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
 from datetime import date
 from functools import cached_property
-from itertools import chain, pairwise
+from itertools import accumulate, chain, pairwise
 from typing import Any
 
 import numpy as np
@@ -40,12 +40,16 @@ class Side:
         self._section, self._arguments, self._survey = section, (by, meta, index, output), survey
         self._whole: Any = None
         self.keeps_index, self.size = index == frames.KEPT, len(section)
-        self.stored_size = 0 if type(section) is StoredSection else self.size  # in memory
+        self.is_on_disk, self.columns = type(section) is StoredSection, len(meta.columns)
+        self.stored_size = 0 if self.is_on_disk else self.size  # in memory
+
+    def _each_run(self) -> Iterator[tuple[Numbers, bool]]:
+        """Of pieces: how many rows each has, and whether they are mixed."""
+        return ((self._rows_of(each), each.are_mixed()) for each in runs_of_pieces(self._section))
 
     @cached_property
     def _runs(self) -> list[tuple[Numbers, bool]]:
-        """For each run of pieces, how many rows each has, and whether they are mixed."""
-        return [(self._rows_of(each), each.are_mixed()) for each in runs_of_pieces(self._section)]
+        return list(self._each_run())
 
     @cached_property
     def rows(self) -> int:
@@ -53,14 +57,18 @@ class Side:
 
     @property
     def frame_size(self) -> int:
-        return max(self.size, 8 * self.rows * len(self._arguments[1].columns))
+        return max(self.size, 8 * self.rows * self.columns)
 
     @property
     def is_uniform(self) -> bool:
+        return self.has_like_sources and not any(is_mixed for _, is_mixed in self._runs)
+
+    @property
+    def has_like_sources(self) -> bool:
         found = self._survey and self._survey.differences
         # Sources' indexes may be evenly spaced, which matters only if the whole's is too.
         is_alike = found and self.keeps_index and len(found.forms) == 1 and not found.samples
-        return bool(is_alike or not found) and not any(is_mixed for _, is_mixed in self._runs)
+        return bool(is_alike or not found)
 
     def _rows_of(self, pieces: Pieces) -> Numbers:
         if not (self.keeps_index and is_inferred(self._arguments[1].index)):
@@ -86,17 +94,25 @@ class Side:
     def slices(self, rows: int) -> Iterator[Any]:
         """Of about this many rows. A piece is never cut."""
         dtypes, survey = None, self._survey and replace(self._survey, differences=None)
-        are_several = sum(int(np.count_nonzero(counts)) for counts, _ in self._runs) > 1
+        counts = (each for each, _ in (self._each_run() if self.is_on_disk else self._runs))
+        are_several = any(each > 1 for each in accumulate(map(np.count_nonzero, counts)))
 
         def batches() -> Iterator[Pieces]:
-            for pieces, (counts, _) in zip(runs_of_pieces(self._section), self._runs, strict=True):
+            for pieces in runs_of_pieces(self._section):
+                if pieces.are_mixed():
+                    raise CannotSliceError
+                counts = self._rows_of(pieces) if self.is_on_disk else self._runs[0][0]
                 for start, stop in runs_within(counts[counts > 0], rows):
                     yield Pieces(pieces.data, pieces.starts[counts > 0][start:stop])
 
         def sources() -> Numbers:
             return np.concatenate([frames.sources_of(some.runs()) for some in batches()])
 
-        in_rows = survey.in_rows(self._arguments[3], sources) if survey and self.rows else None
+        in_rows = (
+            survey.in_rows(self._arguments[3], sources)
+            if survey and (are_several or self.rows)
+            else None
+        )
         for some in batches():
             frame = frames.join(some.runs(), *self._arguments, survey, are_several, in_rows)
             frame.index = unspaced(frame.index) if self.keeps_index else frame.index

@@ -190,8 +190,10 @@ class _Parquet(File):
         tested = [each[0] for each in flatten(filters or [], container=list)]
         names = list(dict.fromkeys([*like.names, *tested]))
         rows = max(sizes.batch_bytes() // (PEAK * self.row_bytes), 1)
-        with fs.open(path, "rb") as opened:
-            file = pq.ParquetFile(opened, buffer_size=MIB // 4, pre_buffer=False)
+        is_local = isinstance(fs, LocalFileSystem)  # or each column has a request for each buffer
+        buffer = MIB // 4 if is_local else min(2 * sizes.batch_bytes() // len(names) + 1, 4 * MIB)
+        with fs.open(path, "rb", cache_type="none") as opened:
+            file = pq.ParquetFile(opened, buffer_size=buffer, pre_buffer=False)
             stored = [each for each in names if each in file.schema_arrow.names]
             if not stored or not {*names} <= {*stored, *(each.name for each in folders or ())}:
                 raise CannotSliceError

@@ -7,13 +7,14 @@ share a block, or lie row by row, shows in the last digits of totals. See `excha
 from __future__ import annotations
 
 from abc import ABC, abstractmethod
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 import pandas as pd
 
+from slackwater.dask_compat.batches import sizes
 from slackwater.dask_compat.batches.spool import Spool
 from slackwater.exchange import sharing
 from slackwater.exchange.columns import same_dtype
@@ -33,6 +34,8 @@ class Source(ABC):
     # If its batches' MultiIndexes differ in their levels, the whole's are sorted, or else these are
     # in the order of its rows.
     has_levels_in_order = False
+    is_cheap = False  # to have again: no dearer than reading a spool
+    settled: Spooled | None = None  # a partition of which it has the rows, with the same types
 
     @abstractmethod
     def batches(self) -> Iterator[Any]:
@@ -180,8 +183,9 @@ class Spacing:
 class Spooled(Partition):
     """A partition whose batches have all been made, and have one type. Stored, it is whole."""
 
-    def __init__(self, spacing: Spacing) -> None:
-        self.spacing = spacing
+    def __init__(self, spacing: Spacing, again: Callable[[], Iterator[Any]] | None = None) -> None:
+        """If they can be had `again`, batches are only noted."""
+        self.spacing, self.size, self._again = spacing, 0, again
         self.sample: Any = None  # with no rows only if no batch has any
         self.in_rows: set[int] = set()
         self.counts: list[int] = []  # of the batches that have rows
@@ -193,7 +197,9 @@ class Spooled(Partition):
         if self.sample is None or (len(batch) and not self.counts):
             self.sample = first_row(batch)
         if len(batch):
-            self._spool.add(batch)
+            if self._again is None:
+                self._spool.add(batch)
+            self.size = self.size + sizes.bytes_of(batch) if self._again else self._spool.size
             self.counts.append(len(batch))
         if batch.ndim == 2 and shows_layout:
             groups = sharing.groups_of(batch)
@@ -207,12 +213,21 @@ class Spooled(Partition):
         return whole_of, (self.whole(),)
 
     @property
-    def size(self) -> int:
-        return self._spool.size
+    def is_on_disk(self) -> bool:
+        return self._spool.is_on_disk or self._again is not None
 
     @property
-    def is_on_disk(self) -> bool:
-        return self._spool.is_on_disk
+    def is_cheap(self) -> bool:  # type: ignore[override]
+        return self.is_on_disk
+
+    @property
+    def settled(self) -> Spooled:  # type: ignore[override]
+        return self
+
+    def _read(self) -> Iterator[Any]:
+        return (
+            filter(len, self._again()) if self._again else self._spool.read(range(len(self.counts)))
+        )
 
     @property
     def groups(self) -> sharing.Groups:
@@ -227,7 +242,7 @@ class Spooled(Partition):
         if not self.counts:
             yield self._labelled(self.sample.copy())
         groups = self.groups
-        for batch in self._spool.read(range(len(self.counts))):
+        for batch in self._read():
             yield self._labelled(sharing.arranged(batch, groups, self.in_rows))
 
     def doubled(self, batch: Any) -> Any:
@@ -236,11 +251,11 @@ class Spooled(Partition):
     def whole(self) -> Any:
         if not self.counts:
             return next(self.batches())
-        return self._joined(self._spool.read(range(len(self.counts))), len(self), self.spacing)
+        return self._joined(self._read(), len(self), self.spacing)
 
     def in_runs_of(self, rows: int) -> Iterator[Any]:
         """Batches of exactly this many rows, but for the last. Their indexes have no spacing."""
-        spacing, batches = Spacing(), self._spool.read(range(len(self.counts)))
+        spacing, batches = Spacing(), self._read()
         left: list[Any] = []
         spacing.is_even = False
 

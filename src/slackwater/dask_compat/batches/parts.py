@@ -36,14 +36,14 @@ def cut_output(task: Any, values: dict[Any, Any]) -> Any:
     (side,) = (values[each] for each in task.dependencies)
     if type(side) is not Side or (1 + 2 * MOST_WIDENED) * side.size < sizes.room():
         return NotImplemented
-    if side.stored_size + 2 * side.frame_size < sizes.room() or not (side.is_uniform and side.rows):
+    if side.size < sizes.room() / 2 and side.stored_size + 2 * side.frame_size < sizes.room():
         return NotImplemented
-    return _Output(side)
+    return _Output(side) if side.has_like_sources else NotImplemented
 
 
 class _Output(Source):
     def __init__(self, side: Side) -> None:
-        self._side = side
+        self._side, self.is_cheap = side, side.is_on_disk
         if side.keeps_index and are_even(each.index for each in self._slices()):
             raise CannotSliceError
 
@@ -51,8 +51,13 @@ class _Output(Source):
         return self._slices() if self._side.keeps_index else numbered(self._slices())
 
     def _slices(self) -> Iterator[Any]:
-        side = self._side
-        return side.slices(max(side.rows * sizes.batch_bytes() // side.frame_size, 1))
+        side, has_rows = self._side, False
+        row = 8 * side.columns if side.is_on_disk else side.frame_size // max(side.rows, 1)
+        for each in side.slices(max(sizes.batch_bytes() // row, 1)):
+            has_rows = True
+            yield each
+        if not has_rows:
+            raise CannotSliceError
 
     def doubled(self, batch: Any) -> Any:
         if len(batch) < 2:

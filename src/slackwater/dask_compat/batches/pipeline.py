@@ -3,10 +3,11 @@
 from __future__ import annotations
 
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from enum import IntEnum
+from functools import partial
 from operator import attrgetter
 from typing import Any
 
@@ -56,6 +57,8 @@ class Pipeline:
     by_row: dict[Any, Labels]
     cutters: dict[Any, Cutter]
     may_spool: bool = False  # its result, since the only user can take a `Spooled`
+    is_written: bool = False  # and that user is a writer
+    light: tuple[Any, ...] = ()  # the steps that only pick columns, or move labels
 
     def __call__(self, *arguments: Any) -> Any:
         if self.may_spool and any(isinstance(each, File | _Deferred) for each in arguments):
@@ -108,8 +111,16 @@ class Pipeline:
             if type(source) is Spooled and not steps:
                 values[key] = source
                 return
+            given = {e: values.get(e) for task in steps.values() for e in task.dependencies}
+            is_light = steps.keys() <= {*self.light}
+            run = partial(_Pass, source, key, steps, self.by_row, given)
+            is_written = is_light and self.is_written and wanted == [last]
             try:
-                values |= _Pass(source, key, steps, self.by_row, values).spooled(wanted)
+                if is_kept := bool(is_written and source.settled and _is_steady(source.settled)):
+                    values[last] = _as_written(run, last, source.settled)
+                else:
+                    is_kept = is_light and source.is_cheap
+                    values |= run().spooled(wanted, run if is_kept else None)
             except _UnlikeError as error:
                 unlike.add(error.key)
             except AgainError:
@@ -118,7 +129,8 @@ class Pipeline:
                 break
         for each in steps:
             del left[each]
-        source.close()
+        if not is_kept:
+            source.close()
 
     def _following(self, key: Any, left: Values, unlike: set[Any], values: Values) -> Values:
         """A step may also take single values, which were made before."""
@@ -161,7 +173,7 @@ class _Pass:
         self, source: Source, key: Any, steps: Values, labels: dict[Any, Labels], given: Values
     ) -> None:
         self._source, self._key, self._steps, self._labels = source, key, steps, labels
-        self._given = {e: given.get(e) for task in steps.values() for e in task.dependencies}
+        self._given = given
         self._spacings = {each: Spacing() for each in (key, *steps)}
         self._samples: Values = {}
         # The whole keeps the levels of rows that are dropped, but a spool has no empty batches.
@@ -171,9 +183,15 @@ class _Pass:
         self._counts = dict.fromkeys(steps, 0)
         self._may_be_ranges = {each for each in steps if labels[each] is Labels.REPLACED}
 
-    def spooled(self, wanted: Iterable[Any]) -> dict[Any, Spooled]:
+    def batches_of(self, key: Any) -> Iterator[Any]:
+        for batch in self._source.batches():
+            yield self._values(batch)[key]
+
+    def spooled(self, wanted: Iterable[Any], again: Callable[[], _Pass] | None) -> Values:
+        """With `again`, which makes another such pass, no batch is stored."""
         began, count = time.perf_counter(), 0
-        spooled = {key: Spooled(self._spacings[key]) for key in wanted}
+        readers = {key: partial(_batches, again, key) if again else None for key in wanted}
+        spooled = {key: Spooled(self._spacings[key], each) for key, each in readers.items()}
         for each in spooled.values():
             each.has_levels_in_order = self._source.has_levels_in_order
         for batch in self._source.batches():
@@ -236,6 +254,26 @@ class _Pass:
         if key not in self._samples:
             self._samples[key] = first_row(value)
         return have_same_types(value, self._samples[key])
+
+
+def _batches(run: Callable[[], _Pass], key: Any) -> Iterator[Any]:
+    return run().batches_of(key)
+
+
+def _as_written(run: Callable[[], _Pass], key: Any, rows: Any) -> Spooled:
+    """With no pass of its own, and so with no word on its index or blocks, which no file has."""
+    spooled = Spooled(Spacing(), partial(_batches, run, key))
+    spooled.sample, spooled.counts = first_row(next(_batches(run, key))), rows.counts
+    spooled.spacing.is_even = False
+    note_cut(len(rows.counts), 0, 0.0)
+    return spooled
+
+
+def _is_steady(rows: Spooled) -> bool:
+    """Whether its labels give columns of the same types in any batch."""
+    if not rows.is_on_disk or isinstance(rows.sample, pd.Index):
+        return False
+    return bool(rows.sample.index.dtype != object) and not rows.spacing.has_freq
 
 
 def _has_floats_together(value: Any) -> bool:

@@ -170,12 +170,15 @@ class Pipelines:
                 return [key]
             return [(names[key[0]], 0)] if key[0] in shared else names[key[0]]
 
+        last = plan.results[0]._name
         pipeline = Pipeline(
             [*keys, *taken & {PARTS}],
             tasks,
             {key: each for key, each in labels.items() if each is not None},
             {key: each for key, each in cutters.items() if each is not None},
-            may_spool=plan.results[0]._name in self._renamed,
+            may_spool=last in self._renamed,
+            is_written=last in self._renamed and type(self._users[last][0]) is ToParquetData,
+            light=tuple((each._name, 0) for each in members if type(each) in steps.LIGHT),
         )
         return pipeline, list(map(taken_as, keys))
 

@@ -31,5 +31,7 @@ def held_bytes() -> float:
 
 
 def bytes_of(value: Any) -> int:
-    """Of a frame or a series, as a copy of its rows would take. That shares their objects."""
+    """Of a frame, a series or an index, as a copy of its rows would take. That shares objects."""
+    if not hasattr(value, "_mgr"):
+        return int(value.nbytes)
     return int(value.index.nbytes + sum(each.values.nbytes for each in value._mgr.blocks))

@@ -124,6 +124,7 @@ def _inverse(order: Numbers) -> Numbers:
 class _Sorted(Source):
     def __init__(self, sort: Sort, rows: Spooled, buckets: Callable[[], Iterator[Any]]) -> None:
         self._is_numbered, self._buckets = sort.ignore_index, buckets
+        self.settled = rows
         self._groups, self._in_rows = rows.groups, rows.in_rows
         self._labels = rows.spacing.as_range(None) if rows.spacing.is_range else None
 

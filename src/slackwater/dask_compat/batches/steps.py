@@ -23,6 +23,7 @@ _BY_ROW = (
     *(_expr.ColumnsSetter, _expr.RenameAxis, _expr.ClearDivisions, _expr.ToTimedelta),
 )
 _SOMETIMES = _accessor.PropertyMap, _accessor.FunctionMap, _expr.AsType, _expr.ToDatetime, _expr.Map
+LIGHT = _expr.Projection, _expr.RenameFrame, _expr.ResetIndex, _expr.ToFrame
 FILTERS = _expr.Filter, _expr.DropnaFrame, _expr.DropnaSeries
 # Functions whose result for one row depends on the others, or on its place among them.
 _ACROSS_ROWS = ("cat", "extractall", "get_dummies", "repeat", "tz_localize", "to_period")
