@@ -125,3 +125,20 @@ def test_no_thief_is_sought_for_a_task_that_gathers_while_its_model_comes(monkey
         scene.placement._stealing.relieve_receivers()
         scene.cluster.now += 60
     assert scene.placement._stealing._awaited and not compared
+
+
+def test_sites_that_have_a_hot_table_leave_groups_to_much_emptier_ones():
+    scene = Scene(workers=80, machines=10)
+    table = scene.result(scene.workers[0], 1 << 20)
+    table.hot = True
+    for at in range(40):
+        place = {"team": (0, 1), "source_group": at + 1}
+        scene.ready(*(scene.task(table, seconds=0.001, **place) for _ in range(8)))
+        while running := [task for worker in scene.workers for task in sent(worker)]:
+            for task in running:
+                if table.key not in task.worker.held:
+                    scene.cluster.record(table, task.worker, 1)
+                scene.result(task.worker, 64 << 20)
+                scene.finish(task)
+        scene.placement.tick()
+    assert max(worker.load for worker in scene.workers) < 1

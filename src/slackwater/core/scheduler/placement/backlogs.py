@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections import Counter, deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from itertools import islice
 
 from slackwater.core.scheduler.placement.constraints import may_move
 from slackwater.core.scheduler.placement.estimate import ending
@@ -109,6 +110,12 @@ class Backlogs(dict[Worker, Backlog]):
         surpluses = [each for each in counts if each[1] > 0]
         self.long = dict.fromkeys(worker for worker, _ in surpluses)
         return surpluses
+
+    def is_fuller(self, worker: Worker) -> bool:
+        """Whether it holds far more than an idle worker that could have its new work."""
+        if (load := worker.load) < FILLING / 4:
+            return False
+        return any(each.load < load / 4 for each in islice(self.idle, SAMPLE))
 
     def put_last(self, worker: Worker) -> None:
         if worker in self.idle:

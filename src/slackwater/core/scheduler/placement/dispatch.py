@@ -21,7 +21,7 @@ from slackwater.core.scheduler.placement.queues import Queue
 from slackwater.core.scheduler.placement.settling import Settling
 from slackwater.core.scheduler.placement.shares import Share, Shares
 from slackwater.core.scheduler.placement.stealing import Stealing
-from slackwater.core.scheduler.placement.teams import Teams, has_team
+from slackwater.core.scheduler.placement.teams import Teams, group_made, has_team
 from slackwater.core.scheduler.placement.tuning import (
     BURSTING_JOB,
     FILLING,
@@ -350,6 +350,7 @@ class Placement:
         idle, holders = backlogs.idle, (lane.hot and lane.hot[0].holders) or {}
         fewer, more = sorted((holders.keys(), idle.keys()), key=len)
         near = (w for w in fewer if w in more and not avoids(cluster, head, w))
+        near = (w for w in near if not (group_made(head) and backlogs.is_fuller(w)))
         first = list(islice(near, len(lane)))[::-1]  # [dear-table]
         while lane and self.awards.has_room(head):
             welcome = (w for w in idle if not avoids(cluster, head, w))

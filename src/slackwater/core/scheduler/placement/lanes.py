@@ -162,6 +162,7 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         here, part = ending(cluster, head, worker, 0), len(lane) / max(len(holders), 1)
         alike = (w for w in islice(holders, SAMPLE) if w.environment is worker.environment)
         rivals = (w for w in alike if w.open and not avoids(cluster, head, w))
+        rivals = (w for w in rivals if not (group_made(head) and backlogs.is_fuller(w)))
         return all(ending(cluster, head, w, len(w.assigned) + part) >= here for w in rivals)
 
     def first_step(self, share: Share) -> Task | None:

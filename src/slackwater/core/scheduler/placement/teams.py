@@ -143,8 +143,11 @@ class Teams:
     def is_behind(self, worker: Worker, source: Task, share: Share) -> bool:
         """Whether a worker's site has too many other groups' tasks to take this source's group.
 
-        Its quickest member would otherwise go on taking groups that all must regroup.
+        Its quickest member would otherwise go on taking groups that all must regroup. And the first
+        sites to have a hot input would take all that a slow sender gives them time for.
         """
+        if group_made(source) and self._backlogs.is_fuller(worker):
+            return True
         for member in self._lay_out().sites.get(worker, ()) if group_made(source) else ():
             queue = self._backlogs[member].queues.get(share)
             head = queue.first() if queue and len(queue) > MOST_BEHIND * member.slots else None
