@@ -14,12 +14,12 @@ Where a promise is simply not kept, that is a [known issue](../README.md#known-i
 | Nobody leads without etcd's majority, or after an unprotected leader's loss | Whoever did might lack an acknowledged write |
 | An old state folder is noticed only if something else remembers a later change | Otherwise nothing tells it from the latest |
 | Calls with no timeout wait for an absent scheduler, tasks for a named worker or a resource, and workers for a scheduler | Each may yet come. Timeouts end the wait, and `status` names it |
-| A task's inputs and scratch memory must fit under one cap | One call can't be split, and no worker may pass its cap |
+| A task that uses several times its worker's cap in no order fails | It is [paged](paging.md), but a disk gives 10,000 scattered pages a second where memory gives 100 million |
 | Module globals differ between slots, a module's seeded generator repeats in each process, and a stored value is a new object | Processes on several machines share no heap. With one machine's threads, what a task finds in a changing global depends on timing too |
 | A result that can't be pickled can't be fetched | It has no form outside its process |
 | Last bits depend on the number of BLAS threads | So they do on one machine |
 | The guard can't hold a task while the kernel gives it no core | Only the kernel could, through a cgroup, which kills where the worker would wait |
-| Page cache and mapped files don't count towards the cap | The kernel takes them back when it needs the room |
+| Page cache and mapped files don't count towards the cap, but for those of paging | The kernel takes them back when it needs the room |
 | The scheduler's view is right one cycle after recovery, not after its start | Until workers have reconnected, there is nobody to ask |
 | Annotations inside a dataframe are ignored | Dask does not record them |
 | Anyone with a token can run code on the workers | That is what a task is |
@@ -36,6 +36,7 @@ Where a promise is simply not kept, that is a [known issue](../README.md#known-i
 | A paused worker keeps its queue for up to 15 s, and starts one task if no write can free memory | Most pauses last milliseconds, and only that task's end can free any. The cap holds meanwhile |
 | A task may run twice with no fault, if its result is stranded on a slow machine | Other data may be recomputed, so the job carries on without it |
 | Published data, fired work, queues and variables outlive their client | They are meant to. Quotas bound them |
+| With no `spill_limit`, a task is paged only up to 32 caps | One that never stops growing would fill a disk that others share |
 | A quota can be passed by one result | Its size is known only once it is made, and a saved result is never dropped |
 | Eviction is not plain least-recently-used | That order reads everything back on each pass over data that does not fit: see [eviction-order](eviction-order.md) |
 | Links within a machine are not encrypted | They never leave its kernel, and both ends still prove the token |

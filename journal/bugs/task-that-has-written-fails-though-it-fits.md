@@ -1,11 +1,11 @@
 # Tasks that have written a line can fail for memory, though each fits its worker alone
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to what is on record
 - **Showed as:** On a worker of 512 MiB, each task appends a line to a log and then takes memory. In the last release all of them finished, and some wrote their line twice.
 
-  | Tasks | Failed with | Now |
+  | Tasks | Failed with | Before paging |
   |---|---|---|
   | One of 300 MiB, after an earlier task cached 220 MiB in its process | `TaskMemoryError` | Fixed |
   | Several that each leave a program of 60 MiB running, on 256 MiB | The same, now and then | Fixed |
@@ -15,13 +15,12 @@ Status: open
   | Thirty of 30 MiB, on two workers of 256 MiB, of which one may spill only 16 MiB | The same | One task fails in 13 of 32 runs on a busy machine |
   | One that starts a program of 150 MiB, on 256 MiB, after tasks that imported pandas and BLAS | `TaskMemoryError` | Fails now and then |
 - **Cause:** Memory that others hold is freed by starting a task again, and [a task with side effects no longer may](growing-task-repeats-side-effects.md). Its need is not known until after the effect.
-- **Fix:** Partly done.
+- **Fix:** First by the order of granting.
   - The first task of a kind gets a new process, if earlier tasks have left over a quarter of the memory in its own.
   - It is lent half as much unasked.
   - Of tasks with effects, the largest goes first, and each leaves room for all that larger ones may yet take (`core/worker/acting.py`). That is the most that a similar task has lately needed, leaks included.
   - If such tasks can't all run at once, they are lent nothing, and their processes give back their free heap first.
 
-  What is left are tasks that already hold their memory when another's need becomes known. No order of granting helps those: their pages would have to go to disk, and [the attempt at that](growing-task-repeats-side-effects.md) gave wrong answers. They fail with an error that names the cause. A longer wait for a first task that rests would only move the limit of 6 s, and would hold up [tasks that wait for each other](writers-that-meet-wait-in-turn.md) for as long.
+  That left tasks that already hold their memory when another's need becomes known, which no order of granting helps. Where one of those would have failed, it is now [paged](../paging.md).
 - **Cost:** A cache of over a quarter of a worker's memory is filled again when a client first calls another function. Large tasks with effects take turns more often, and [those that wait for each other](writers-that-meet-wait-in-turn.md) are far slower.
-- **Way round:** `retries` or `repeatable` if the effect may be repeated, and `resources` if not. Keep temporary files in `local_directory`.
-- **Test:** `tests/cluster/test_effects_and_memory.py`. For the parts that are done, also `tests/core/test_unfinished_effects.py` and `tests/cluster/test_cap.py::test_leaks_do_not_strand_the_worker`
+- **Test:** `tests/cluster/test_effects_and_memory.py`, `tests/cluster/test_strays.py::test_of_two_tasks_that_fit_only_one_at_a_time`, `tests/core/test_unfinished_effects.py` and `tests/cluster/test_cap.py::test_leaks_do_not_strand_the_worker`
