@@ -1,6 +1,8 @@
 """A task that outgrows every worker is paged: it runs once, is right, and keeps to the cap."""
 
 import operator
+import socket
+import struct
 import subprocess
 import sys
 import threading
@@ -86,6 +88,25 @@ def test_a_paged_process_keeps_a_result_that_stays(rig):
     wait(kept)
     assert rig.on("0", chores.use, 50).result(120) == 50
     assert rig.on("0", lambda it: it[1].sum(), kept).result(120) == noise(3 * CAP // 2, 4).sum()
+
+
+def test_a_paged_tasks_timeouts_run_out(rig):
+    def wait_in_c():
+        kept, (one, _) = noise(3 * CAP // 2, 5), socket.socketpair()
+        one.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", 0, 100_000))
+        with pytest.raises(BlockingIOError):
+            one.recv(1)
+        return len(kept)
+
+    assert rig.on("0", wait_in_c).result(120) == 3 * CAP // 16
+
+
+def test_a_walk_down_the_columns_of_twice_the_cap(rig):
+    def walk():
+        rows = noise(2 * CAP, 6).reshape(512, -1)
+        return sum(int(rows[:, n].max()) for n in range(0, rows.shape[1] // 4, 16))
+
+    assert rig.on("0", walk).result(120) == walk()
 
 
 def test_at_the_spill_limit_the_error_names_the_file_and_what_would_help(tmp_path):

@@ -38,10 +38,10 @@ class Pages(Busy):
         told = [each.message for each in self.orders if each.slot == slot]
         return next((each for each in reversed(told) if isinstance(each, Window)), None)
 
-    def pages_in(self, faults, seconds_each, work_each):
+    def pages_in(self, faults, seconds_each, work_each, streams=100_000):
         self.now += faults * seconds_each
-        read = self.paged.read + faults * self.window().granule
-        self.paged = Paged(read, GIB, self.paged.worked + faults * work_each, 3 * GIB)
+        read = self.paged.read + faults * (self.window().span or COARSE)
+        self.paged = Paged(read, GIB, self.paged.worked + faults * work_each, 3 * GIB, 0, streams)
         self.says(0, self.paged)
 
 
@@ -90,8 +90,23 @@ def test_faults_are_made_small_only_while_large_ones_are_wasted():
     assert node.window().granule == COARSE
     node.pages_in(1000, 1e-3, 1e-6)
     assert node.window().granule == PAGE
-    node.pages_in(50_000, 1e-4, 2e-5)
+    node.pages_in(10_000, 1e-4, 1e-6, streams=10_000)
+    assert node.window().span == PAGE
+    node.pages_in(10_000, 1e-4, 1e-6, streams=10_000)
+    assert node.window().span == 64 * 1024
+    node.pages_in(200_000, 1e-4, 2e-5, streams=10_000)
+    assert node.window().span == 64 * 1024
+    node.pages_in(200_000, 1e-4, 2e-5, streams=3)
     assert node.window().granule == COARSE and not node.take(Erred)
+
+
+@pytest.mark.parametrize(("work_each", "fails"), [(1e-4, False), (1e-5, True)])
+def test_sweeps_on_a_slow_disk_go_on_unless_they_use_little_of_what_they_read(work_each, fails):
+    node = Pages()
+    node.run(1), node.outgrows()
+    while node.running and node.paged.read < 100 * GIB:
+        node.pages_in(100, 0.02, work_each, streams=3)
+    assert bool(node.take(Erred)) == fails
 
 
 @pytest.mark.parametrize("worked", [0, 600])

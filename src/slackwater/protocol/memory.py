@@ -64,6 +64,7 @@ class Window(Message):
     size: int  # or 0, once their task has ended
     granule: int  # what a fault brings back
     reserve: int  # of `size`, that is kept free for each thread that can run
+    span: int = 0  # with small faults: what is then read around each
 
 
 class Paged(Message):
@@ -74,6 +75,7 @@ class Paged(Message):
     worked: float = 0.0  # seconds of CPU time, outside the kernel
     on_disk: int = 0  # now
     error: int = 0  # an errno
+    streams: int = 0  # separate stretches that it has in memory, if there is a `span`
     source: str = ""  # the last file that its task opened to read
 
 

@@ -8,6 +8,8 @@ from __future__ import annotations
 
 import errno
 
+from msgspec.structs import replace
+
 from slackwater.config.limits import HUGE_PAGE, MIB, PAGE
 from slackwater.core.worker.disk import NO_LIMIT, Disk
 from slackwater.core.worker.processes.accounts import Pager
@@ -22,12 +24,17 @@ MOST_CAPS = 32
 KEPT_BACK = 16  # one part in so many of usable memory is for transfers and small tasks
 FILL_A_TICK = 10 * MIB  # by one thread, in the millisecond between two of its looks
 COARSE = HUGE_PAGE if HUGE_PAGE == 2 * MIB else PAGE
+LEAST_SPAN, MOST_SPAN = 8 * PAGE, 128 * PAGE
+LEAST_SEEN = 64  # faults that have mostly gone on with old streams, after which those are known
 # A task is judged whenever it has paged in this many windows, or for this long.
 TRIAL_WINDOWS, TRIAL_SECONDS = 2, 4.0
-# It thrashes if it computes for less than this for each fault. Reading 2 MiB in order takes 100 µs.
-LEAST_WORK = {COARSE: 30e-6, PAGE: 8e-6}
+STEADY_SECONDS = 15.0  # for which its streams, once known, are taken to stay the same
+# Seconds of computing for each fault, below which it is idle. Adding up 2 MiB takes 100 µs.
+LEAST_COARSE_WORK, LEAST_FINE_WORK = 60e-6, 15e-6
+MOST_IDLE_SWEEPS = 20
 THRASHING_SECONDS = 20.0  # with faults of either size. It then fails, once that is half of its time
 
+_THRASHES = "it uses that memory in no order, and did next to nothing but wait for the disk"
 _OBSTACLES = {
     errno.ENOSPC: "the spill disk is full",
     errno.EDQUOT: "the spill disk is full",
@@ -107,7 +114,7 @@ class Paging:
                 self._slots.shrink_idle()
                 self._store.evict(short - self._ledger.available)
         if abs((size := min(size, slot.allowance)) - window.size) > step or not window.size:
-            slot.pager.window = Window(size, window.granule, window.reserve)
+            slot.pager.window = replace(window, size=size)
             self._slots.tell(slot, slot.pager.window)
         elif slot.allowance > window.size + 2 * step and not slot.request:
             self._slots.recount(slot, older_than=RECOUNT_SECONDS)
@@ -116,7 +123,8 @@ class Paging:
         """Returns why its task can't go on, if it can't."""
         pager, disk = slot.pager, self._store.disk
         assert pager is not None
-        pager.latest, pager.most_on_disk = paged, max(pager.most_on_disk, paged.on_disk)
+        last, pager.latest = pager.latest, paged
+        pager.most_on_disk = max(pager.most_on_disk, paged.on_disk)
         if paged.error:
             return (
                 _OBSTACLES.get(paged.error) or f"paging failed ({errno.errorcode.get(paged.error)})"
@@ -128,31 +136,59 @@ class Paging:
             return _OBSTACLES[errno.ENOSPC]
         if paged.on_disk > most_paged(self._ledger.cap, disk):
             return f"that is over {MOST_CAPS} caps, which is allowed only with a spill limit"
-        return self._judge(slot, pager, paged)
+        self._judge(slot, pager, last, paged)
+        return _THRASHES if self._thrashes(slot, pager) else ""
 
-    def _judge(self, slot: Process, pager: Pager, paged: Paged) -> str:
+    def _thrashes(self, slot: Process, pager: Pager) -> bool:
+        """It reads pages in no order, or sweeps its memory many times for a few bytes of each."""
+        now, paged, before = self._store.now, pager.latest, pager.useful
+        size = paged.read - before.read
+        is_alone = not any(each.task for each in self._slots.all if each is not slot)
+        is_useful = paged.worked - before.worked > size // COARSE * LEAST_COARSE_WORK
+        if not is_alone or (size > pager.size and is_useful):  # with others gone, it gets more
+            pager.useful, pager.useful_at = paged, now
+        if not is_alone:
+            pager.thrashed = 0.0
+        sweeps = (paged.read - pager.useful.read) // pager.size
+        wasted = max(pager.thrashed, now - pager.useful_at if sweeps >= MOST_IDLE_SWEEPS else 0)
+        return wasted >= max(THRASHING_SECONDS, (now - slot.started) / 2)
+
+    def _judge(self, slot: Process, pager: Pager, last: Paged, paged: Paged) -> None:
         """Large faults are many times as quick in order, and small ones waste less out of order.
 
-        Small ones don't show when the order is back, so large ones are tried again each time.
+        So a task that computes little with large ones is given small ones, which show how many
+        *streams* it reads from. Large ones are tried again after a while, as that may change.
         """
         now, window, before = self._store.now, pager.window, pager.judged
         size, seconds = paged.read - before.read, now - pager.judged_at
-        if size < TRIAL_WINDOWS * window.size and seconds < TRIAL_SECONDS:
-            return ""
+        work, span = paged.worked - before.worked, window.span
+        if not span:
+            if size < TRIAL_WINDOWS * window.size and seconds < TRIAL_SECONDS:
+                return
+            is_idle = work < min(size // COARSE * LEAST_COARSE_WORK, seconds / 8)
+            span = PAGE if is_idle and now > pager.trusted else 0
+            pager.thrashed = pager.thrashed + seconds if span else 0.0
+        elif span == PAGE and (span := _span(window.size, last, paged)) != PAGE:
+            pager.thrashed, pager.trusted = 0.0, 0.0 if span else now + STEADY_SECONDS
+        elif seconds < (TRIAL_SECONDS if span == PAGE else STEADY_SECONDS):
+            return
+        elif span == PAGE or size < window.size or paged.streams * COARSE < window.size:
+            is_idle = span == PAGE and work < min(size // PAGE * LEAST_FINE_WORK, seconds / 8)
+            span, pager.thrashed = 0, pager.thrashed + seconds if is_idle else 0.0
         pager.judged, pager.judged_at = paged, now
-        work, faults = paged.worked - before.worked, size // window.granule
-        thrashes = work < faults * LEAST_WORK[window.granule] and work < seconds / 8
-        if not thrashes:
-            pager.thrashed = 0.0
-        elif not any(e.task for e in self._slots.all if e is not slot):  # or it may yet get more
-            pager.thrashed += seconds
-        granule = PAGE if thrashes and window.granule != PAGE else COARSE
-        if granule != window.granule:
-            pager.window = Window(window.size, granule, window.reserve)
+        if span != window.span:
+            pager.window = replace(window, granule=PAGE if span else COARSE, span=span)
             self._slots.tell(slot, pager.window)
-        if pager.thrashed < max(THRASHING_SECONDS, (now - slot.started) / 2):
-            return ""
-        return "it uses that memory in no order, and did next to nothing but wait for the disk"
+
+
+def _span(window: int, last: Paged, paged: Paged) -> int:
+    """What each stream has room for: 0 for a large fault, and a page until they are known."""
+    faults, new = (paged.read - last.read) // PAGE, abs(paged.streams - last.streams)
+    if not (last.streams and paged.streams) or faults < max(3 * new, LEAST_SEEN):
+        return PAGE
+    if (room := window * 7 // 8 // paged.streams) >= 2 * COARSE:
+        return 0
+    return min(1 << room.bit_length() - 1, MOST_SPAN) if room >= LEAST_SPAN else PAGE
 
 
 def _waits(slot: Process) -> bool:

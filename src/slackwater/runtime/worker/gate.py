@@ -153,7 +153,7 @@ class Gate:
                 page.paging_error = errno.ENODEV
                 return
         page.page_folder, page.granule = bytes(folder), window.granule
-        page.reserve, page.window = window.reserve, window.size
+        page.reserve, page.span, page.window = window.reserve, window.span, window.size
         self._wake_trimmer()
         self.allow(page.limit, page.denied)
 
@@ -165,7 +165,7 @@ class Gate:
         listed = ctypes.string_at(page.read_paths, min(page.read_bytes, MOST_READ_BYTES))
         source = listed[:-1].rpartition(b"\0")[2].decode(errors="replace")
         sums = page.paged_in, page.paged_out, page.worked / 1e6
-        return Paged(*sums, on_disk, page.paging_error, source)
+        return Paged(*sums, on_disk, page.paging_error, page.streams, source)
 
     @property
     def had_effect(self) -> bool:

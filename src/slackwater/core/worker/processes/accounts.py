@@ -18,10 +18,13 @@ class Pager:
     most_on_disk: int = 0
     judged: Paged = field(default_factory=Paged)  # `latest`, as its present trial began
     judged_at: float = field(init=False)
+    useful: Paged = field(default_factory=Paged)  # `latest`, when it last used what it had read
+    useful_at: float = field(init=False)
+    trusted: float = 0.0  # until when it has large faults, however little it computes
     thrashed: float = 0.0  # seconds, in its latest trials
 
     def __post_init__(self) -> None:
-        self.judged_at = self.began
+        self.judged_at = self.useful_at = self.began
 
     def cost(self, now: float) -> Detour | None:
         """The time is all in which it has not been computing."""

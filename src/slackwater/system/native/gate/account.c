@@ -202,6 +202,7 @@ static void publish(int64_t next) {
     me->turn |= 1;
     me->resident = resident;
     me->touched = resident + cached + held_for_forks - inherited;
+    me->cached = cached;
     me->lent = lent - replaced;
     me->covered = MIN(lent, resident + replaced);
     me->faults = faults;
@@ -214,7 +215,7 @@ static void publish(int64_t next) {
 static int join(void) {
     int64_t pid = me ? 0 : getpid();
     for (int i = 0; !me && i < page->count; i++) /* the entry of the program that it was before */
-        if (page->members[i].pid == pid) me = &page->members[i];
+        if (page->members[i].pid == pid) page->left_cached += (me = &page->members[i])->cached;
     for (int64_t i = 0; !me && i < MOST_MEMBERS; i++) {
         int64_t nobody = 0, count;
         if (!atomic_compare_exchange_strong(&page->members[i].pid, &nobody, pid)) continue;
@@ -333,8 +334,9 @@ void on_tick(int number) {
     obey_lease(number);
     if (!page || inside) return;
     inside = 1;
+    if (is_paging && is_root) pace_ticks();
     for (int64_t began = now_us(); had_room_at < began - TOGETHER_US || is_over();) {
-        int is_late = now_us() > began + TOGETHER_US;
+        int is_late = is_paging || now_us() > began + TOGETHER_US; /* a spin would pass for work */
         if (is_late ? pthread_mutex_lock(&lock) : pthread_mutex_trylock(&lock)) continue;
         await_room(0, 0);
         break;

@@ -135,7 +135,7 @@ static void *keep_trimming(void *unused) {
         int32_t trims = page->trims;
         if (page->untidy) malloc_trim(0), page->untidy = 0;
         const struct timespec *rest = follow_lease();
-        if (page->window) page_if_due(), rest = &tick;
+        if (page->window) page_if_due(), read_around(), rest = &tick;
         syscall(SYS_futex, &page->trims, FUTEX_WAIT, trims, rest);
     }
     return unused;

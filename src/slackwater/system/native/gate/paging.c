@@ -23,6 +23,7 @@
 #define UNIT (2 * MIB)          /* is moved whole, if any of it has been written to */
 #define PIECE (16 * MIB)        /* is the most in one write */
 #define ZONE ((int64_t)1 << 36) /* of addresses, which has a stretch of the file */
+#define SCAN_A_TICK (256 * MIB) /* of addresses */
 #define MOST_ZONES 128
 #define MOST_FROZEN 8
 #define LOWEST_FILE 200 /* clear of the descriptors that scripts choose */
@@ -191,10 +192,12 @@ static void count_pages(struct map map) {
     }
 }
 
+static int64_t user_time(struct rusage *usage) { return usage->ru_utime.tv_sec * 1000000 + usage->ru_utime.tv_usec; }
+
 static struct traffic traffic_of(struct member *me, int64_t mapped) {
     struct rusage usage;
     getrusage(RUSAGE_SELF, &usage);
-    int64_t work = usage.ru_utime.tv_sec * 1000000 + usage.ru_utime.tv_usec;
+    int64_t work = user_time(&usage);
     if (me->granule) page->worked += work - worked;
     worked = work;
     me->major_faults = usage.ru_majflt;
@@ -214,7 +217,8 @@ int64_t paged_in(struct member *me, int64_t mapped) {
     struct traffic now = traffic_of(me, mapped);
     int64_t faulted = (now.faults - then.faults) * granule;
     then.mapped = MIN(then.mapped, mapped);
-    report(counted + faulted);
+    if (frozen_count) counted += atomic_exchange(&page->left_cached, 0);
+    report(counted + (now.faults - then.faults) * MAX(granule, page->span));
     return counted + MAX(faulted, MAX(now.read - then.read, mapped - then.mapped));
 }
 
@@ -258,6 +262,7 @@ int page_out(struct member *me, int64_t least) {
     if (!forking && (page->window || file >= 0)) open_file();
     if (!forking && !error) {
         if (file >= 0) punch_gaps();
+        drop_frozen();
         counted = 0, every_map(count_pages), report(counted);
         moves = page->window && (counted >= least || granule != page->granule);
         if (moves) granule = page->granule, move_all();
@@ -266,6 +271,46 @@ int page_out(struct member *me, int64_t least) {
     }
     go_on(me);
     return moves && !error;
+}
+
+static char *scanned; /* as far as `read_around` has come, */
+static int64_t streams, to_scan, to_read; /* what it has found, and what it may still do in this turn */
+
+static void fill_spans(struct map map) {
+    static uint64_t present[2048]; /* eight pages in each */
+    int64_t unit = getpagesize(), words = MAX(page->span / unit / 8, 1), span = 8 * words * unit, size;
+    char *at = map.start + -(uintptr_t)map.start % span;
+    for (; map.kind >= SHARED && to_scan > 0 && to_read > 0; scanned = at += size, to_scan -= size) {
+        size = MIN(map.end - at, (int64_t)sizeof present * unit) / span * span;
+        if (size <= 0 || syscall(SYS_mincore, at, size, present)) return;
+        for (int64_t i = 0; i < size / unit / 8; i += words) {
+            uint64_t any = 0, all = -1;
+            for (int64_t j = i; j < i + words; j++) {
+                uint64_t before = present[j] << 8 | (j ? present[j - 1] >> 56 : 1);
+                any |= present[j], all &= present[j];
+                if (present[j]) streams += __builtin_popcountll(present[j] & ~before);
+            }
+            if (!any || all == 0x0101010101010101 || page->span < span) continue;
+            syscall(SYS_madvise, at + 8 * i * unit, span, MADV_WILLNEED);
+            if ((to_read -= span) <= 0) size = 8 * (i + words) * unit;
+        }
+    }
+}
+
+/* A walk down an array's columns has a place in each row. Huge pages for all of those don't fit, and
+ * single ones are slow. The kernel has no size between, so a thread of ours adds their neighbours. */
+void read_around(void) {
+    to_scan = page->span && granule != UNIT ? SCAN_A_TICK : 0, to_read = page->reserve / 2;
+    if (to_scan) each_map(scanned, (char *)INTPTR_MAX, fill_spans);
+    if ((to_scan > 0 && to_read > 0) || granule == UNIT) {
+        page->streams = granule == UNIT ? 0 : streams;
+        scanned = NULL, streams = 0;
+    }
+    static int64_t spent; /* by this thread, which is not the task's work */
+    struct rusage usage;
+    getrusage(RUSAGE_THREAD, &usage);
+    page->worked -= user_time(&usage) - spent;
+    spent = user_time(&usage);
 }
 
 static void freeze(struct map map) {
@@ -279,10 +324,11 @@ static void freeze(struct map map) {
  * Is called with the gate's lock. */
 void freeze_for_fork(struct member *me) {
     forking++;
-    if (file < 0) return;
+    if (file >= 0 && !zone_count) syscall(SYS_close, file), file = -1; /* nothing was moved to it */
+    if (file < 0 || error) return;
     hold_still(me);
     if (!error) every_map(freeze), drop_pages();
-    frozen[frozen_count++ % MOST_FROZEN] = file, file = -1;
+    frozen[frozen_count++] = file, file = -1;
     go_on(me);
 }
 

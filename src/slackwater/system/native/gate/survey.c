@@ -70,9 +70,11 @@ static int64_t survey_member(struct page *tree, struct member *member) {
             touched = member->touched;
     if (pid <= 0) return 0;
     struct sizes now = sizes_of(pid);
-    if (!now.anonymous && atomic_compare_exchange_strong(&member->pid, &pid, -1))
+    if (!now.anonymous && atomic_compare_exchange_strong(&member->pid, &pid, -1)) {
+        tree->left_cached += atomic_exchange(&member->cached, 0);
         member->pid = member->wanted = member->least = member->touched = member->resident =
             member->freed = member->granule = member->on_disk = member->paging_out = 0;
+    }
     if (!now.anonymous || turn % 2 || !reported || member->paging_out) return now.mapped;
     int64_t freed = reported - now.anonymous, shares = MAX(reported - touched, 0) + member->lent;
     if (freed > 0) freed = MIN(MAX(freed - member->lent, 0), touched);

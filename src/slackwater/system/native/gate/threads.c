@@ -6,6 +6,7 @@
  */
 #include "gate.h"
 
+#include <errno.h>
 #include <link.h>
 #include <pthread.h>
 #include <sched.h>
@@ -13,7 +14,11 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <time.h>
+
+#define QUIET_US 200 /* of CPU time, that a tick itself may take */
+#define QUIET_TICKS 20
 
 /* Parts of the names of the libraries that start their threads again in a fork, or have them ended
  * before it (see task/process/forking.py). libstdc++ starts Arrow's, in builds that don't include it. */
@@ -45,23 +50,39 @@ static void end_thread(void *unused) {
     syscall(SYS_timer_delete, timer);
 }
 
-static void make_timer(void) {
+static void make_timer(clockid_t clock) {
     struct sigevent event = {.sigev_notify = SIGEV_THREAD_ID, .sigev_signo = TICK};
     struct itimerspec often = {{0, 1e6}, {0, 1e6}}; /* the kernel looks at each of its own ticks */
     event._sigev_un._tid = syscall(SYS_gettid);
-    ticks_by = is_paging ? CLOCK_MONOTONIC : CLOCK_THREAD_CPUTIME_ID;
-    if (syscall(SYS_timer_create, ticks_by, &event, &timer)) timer = -1;
+    if (syscall(SYS_timer_create, ticks_by = clock, &event, &timer)) timer = -1;
     syscall(SYS_timer_settime, timer, 0, &often, NULL);
 }
 
 /* A thread that reads its pages back from the disk uses next to no CPU time. */
 void tick_by_the_clock(void) {
-    if (is_paging && ticks_by == CLOCK_THREAD_CPUTIME_ID) syscall(SYS_timer_delete, timer), make_timer();
+    if (is_paging && ticks_by == CLOCK_THREAD_CPUTIME_ID) syscall(SYS_timer_delete, timer), make_timer(CLOCK_MONOTONIC);
+}
+
+/* But such ticks would keep a sleeping thread's timeouts from ever running out. If it wakes, the
+ * trimmer watches it until its next tick. */
+void pace_ticks(void) {
+    static PER_THREAD int64_t used, faults, quiet_ticks;
+    struct rusage usage;
+    struct timespec clock;
+    int saved = errno;
+    getrusage(RUSAGE_THREAD, &usage), clock_gettime(CLOCK_THREAD_CPUTIME_ID, &clock);
+    int64_t now = clock.tv_sec * 1000000 + clock.tv_nsec / 1000, all = usage.ru_minflt + usage.ru_majflt;
+    quiet_ticks = all == faults && now < used + QUIET_US ? quiet_ticks + 1 : 0;
+    used = now, faults = all;
+    if (!quiet_ticks) tick_by_the_clock();
+    else if (quiet_ticks >= QUIET_TICKS && ticks_by == CLOCK_MONOTONIC)
+        syscall(SYS_timer_delete, timer), make_timer(CLOCK_THREAD_CPUTIME_ID);
+    errno = saved;
 }
 
 static void start_timer(void) {
     sigset_t tick;
-    make_timer();
+    make_timer(is_paging ? CLOCK_MONOTONIC : CLOCK_THREAD_CPUTIME_ID);
     sigemptyset(&tick), sigaddset(&tick, TICK), pthread_sigmask(SIG_UNBLOCK, &tick, NULL);
     start_counting();
 }
