@@ -112,12 +112,15 @@ class Teams:
         self._takers: dict[tuple[Job, int], Worker] = {}  # of groups that are being made
 
     def reset(self) -> None:
-        """The workers may have changed."""
+        """The workers may have changed. Thousands may do so in one turn, so this is cheap."""
         sent = (task for worker in self._weights for task in islice(worker.assigned.values(), 1))
-        if self._layout or any(map(has_team, sent)):
+        if self._layout:
             self._worked = self._cluster.now
         elif self._cluster.now - self._worked > RESTING_SECONDS:
-            self._weights = {}
+            if any(map(has_team, sent)):
+                self._worked = self._cluster.now
+            else:
+                self._weights = {}
         self._layout, self._members = None, {}
         self._takers = {key: w for key, w in self._takers.items() if key[0].active and w.alive}
 
