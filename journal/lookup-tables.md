@@ -40,7 +40,17 @@ hash, there is no index.
 suffixes, indexes and blocks need no second copy of its rules. Calling it on just the matching part
 of the table would have needed no private name, but hashes each partition again, at about 300 ms.
 
-Merges of shuffled partitions use the same code, with an index of the smaller side built on the spot.
+**Every other large merge in a task** builds an index on the spot. At first only Dask's merges of
+shuffled partitions did, through a function of ours. But users also merge inside `map_partitions`, and
+doing it within pandas serves both with less code. Milliseconds for an inner merge of a million rows:
+
+| The other side | pandas | Now | |
+|---|--:|--:|---|
+| 25 texts | 111 | 26 | |
+| 300,000 pairs of integers | 101 | 47 | |
+| 250,000 integers | 94 | 29 | |
+| 25 integers, on the left | 27 | 100 | So pandas keeps those with few distinct numbers |
+| Evenly spaced integers, in a left merge | 18 | 30 | And these, and two sorted sides |
 
 ### What random tests found
 
@@ -49,6 +59,13 @@ Merges of shuffled partitions use the same code, with an index of the smaller si
   own way. So only the `get_indexer` within it is replaced.
 - pandas casts `int64` keys down to a `uint8` index, so 2⁶⁰ + 26 matches 26. Signed keys with
   unsigned ones are left to it, since one machine's answer is the rule.
+
+### What a whole night found
+
+The code that cuts an oversized merge into batches took the side with more rows to be the large one.
+That was the table, so it ignored the index and had pandas count the matches in every task. The night
+took 30 s, and with text keys it ran out of memory. No test saw it, since every answer was right. It
+now asks the index first.
 
 ## Choosing a row's partition
 

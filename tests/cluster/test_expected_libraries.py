@@ -1,6 +1,7 @@
 """A new worker imports a client's libraries ahead of its tasks, but never ahead of its set-up."""
 
 import sys
+from unittest import mock
 
 import dask.dataframe as dd
 import pandas as pd
@@ -45,3 +46,12 @@ def test_a_plugin_does_not(client):
 
     client.register_plugin(Looks())
     assert client.submit(lambda: sys.found_pandas).result() is False
+
+
+def test_a_tasks_own_merge_is_given_its_rows(client):
+    def merged():
+        keys = pd.DataFrame({"k": range(0, 90_000, 3)}).iloc[::-1]
+        with mock.patch("pandas.core.reshape.merge.get_join_indexers", None):
+            return keys.merge(keys[keys.k % 2 == 0]).k.tolist()
+
+    assert client.submit(merged).result() == list(range(0, 90_000, 6))[::-1]

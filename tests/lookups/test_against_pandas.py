@@ -5,15 +5,17 @@ EXCHANGE_SEEDS=2000 runs that many seeds of each test.
 
 import random
 import warnings
+from unittest import mock
 
 import numpy as np
 import pandas as pd
 import pytest
 from dask.dataframe.multi import merge_chunk
 
-from slackwater.dask_compat.lookups import index, merging, series
-from slackwater.dask_compat.lookups.keys import UnlikeKeysError
-from slackwater.dask_compat.lookups.merging import LEFT, RIGHT
+from slackwater.dask_compat.lookups import merging, series
+from slackwater.exchange import index, matching
+from slackwater.exchange.index import LEFT, RIGHT
+from slackwater.exchange.keys import UnlikeKeysError
 
 from ..exchange import kinds
 from ..exchange.test_differential import SEEDS, describe_frame, describe_with_blocks
@@ -37,6 +39,7 @@ NUMBERS += ["negative", "uint8", "high uint64", "UInt64", "full Int64", "Int32",
 TEXT = ["str", "string", "python string", "object text", "arrow string", "full objects", "unknown"]
 TEXT += ["long text", "short text", "chunks", "sliced"]
 HASHABLE = [each for each in KINDS if each != "arrow list"]
+REFUSALS = ValueError, TypeError, NotImplementedError, OverflowError, IndexError  # by pandas
 ROUNDS = 25
 
 
@@ -87,9 +90,16 @@ def outcome(describe, function, *args, **kwargs):
         return type(error)
 
 
+def in_a_task(function):
+    """Where every merge is given its rows."""
+    always = mock.patch.multiple(matching, _is_for_all=True, LEAST_ROWS=0)
+    return always(lambda *args, **kwargs: function(*args, **kwargs))
+
+
 @pytest.fixture(autouse=True)
 def _quiet_and_always_indexed(monkeypatch):
     monkeypatch.setattr(series, "LEAST_VALUES", 1)
+    monkeypatch.setattr(index, "FEW_KEYS", 2)
     with warnings.catch_warnings(action="ignore"):
         yield
 
@@ -100,20 +110,33 @@ def test_merges(seed):
     for _ in range(ROUNDS):
         try:
             *sides, options = random_merge(pick)
-        except (
-            ValueError,
-            TypeError,
-            NotImplementedError,
-            OverflowError,
-            IndexError,
-        ):  # pandas refuses it
+        except REFUSALS:
             continue
         expected = outcome(describe_with_blocks, merge_chunk, *sides, **options)
-        assert outcome(describe_with_blocks, merging.merge_pair, *sides, **options) == expected
+        assert outcome(describe_with_blocks, in_a_task(merge_chunk), *sides, **options) == expected
         for table in filter(lambda side: merging.can_be_table(side, options), (LEFT, RIGHT)):
             made = merging.index_of(sides[table], merging.labels_of(table, options))
             got = outcome(describe_with_blocks, merging.merge, *sides, made, table=table, **options)
             assert got == expected
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_users_own_merges(seed):
+    pick = random.Random(seed)
+    for _ in range(ROUNDS):
+        try:
+            left, right, options = random_merge(pick)
+        except REFUSALS:
+            continue
+        del options["result_meta"]
+        options["how"] = pick.choice(["inner", "left", "right", "outer", "left_anti", "right_anti"])
+        options |= {"sort": pick.random() < 0.2, "validate": pick.choice([None] * 9 + ["m:1"])}
+        if pick.random() < 0.1:
+            options = {"how": "cross"}
+        elif pick.random() < 0.2 and "a" in left:
+            options["left_on"] = pick.choice([left.a, left.a.to_numpy(), pd.RangeIndex(len(left))])
+        got = outcome(describe_with_blocks, in_a_task(pd.merge), left, right, **options)
+        assert got == outcome(describe_with_blocks, pd.merge, left, right, **options)
 
 
 def two_series(pick):
@@ -149,7 +172,7 @@ def test_map(seed):
 
 
 @pytest.mark.parametrize("kind", ["int", "float", "string", "Int32", "arrow time", "Tokyo"])
-def test_pandas_does_not_hash_the_usual_keys(kind, monkeypatch):
+def test_pandas_does_not_hash_the_usual_keys(kind):
     rng = np.random.default_rng(0)
     left, right = (
         pd.DataFrame({"k": KINDS[kind](n), "j": n % 3, name: n})
@@ -158,14 +181,10 @@ def test_pandas_does_not_hash_the_usual_keys(kind, monkeypatch):
             ("y", rng.integers(0, 5000, 900)),
         ]
     )
-    options = {"how": "left", "left_index": False, "right_index": False}
     for on in ["k"], ["k", "j"]:
         expected = left.merge(right, "left", on=on)
-        with monkeypatch.context() as patch:
-            patch.delattr(merging.pandas_merge, "get_join_indexers")
-            merged = merging.merge_pair(
-                left, right, left_on=on, right_on=on, result_meta=expected, **options
-            )
+        with mock.patch("pandas.core.reshape.merge.get_join_indexers", None):
+            merged = in_a_task(left.merge)(right, "left", on=on)
         pd.testing.assert_frame_equal(merged, expected)
 
 

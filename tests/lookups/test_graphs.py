@@ -6,7 +6,7 @@ import pandas as pd
 import pytest
 
 from slackwater.dask_compat.batches import joins, sizes
-from slackwater.dask_compat.lookups.index import Index
+from slackwater.exchange.index import Index
 
 from ..exchange.test_differential import describe_with_blocks, parts
 

@@ -5,5 +5,5 @@ path is: a collection's `cut`, `steps.divide` (one block a source), with two hop
 core/scheduler/tasks/exchanges (sizes and holders), runtime/worker/transfer/sections (serves),
 runtime/worker/transfer/shuffle (into the reader's arena), and `steps.join`. `rows` and `pieces` lay
 out the bytes. Dataframes also use `columns`, `notes`, `summaries`, `surveys` and `following`, and
-arrays `casts`.
+arrays `casts`. `keys`, `index` and `matching` find a merge's rows.
 """

@@ -7,6 +7,7 @@ import resource
 import sys
 from functools import partial
 
+from slackwater.exchange import matching
 from slackwater.serialization import class_data, locks
 from slackwater.system import library_options
 from slackwater.system.imports import after_import
@@ -68,6 +69,7 @@ def main(
             name, partial(locks.share_with_cluster, in_task=lambda: bool(this_worker.task))
         )
     after_import("cloudpickle.cloudpickle", enums.restore_on_load)
+    matching.install(for_all=True)
     library_options.apply_on_import()
     class_data.begin_task(0)
     del sys.argv[1:]  # user code that parses its arguments should find none

@@ -13,8 +13,8 @@ import pandas as pd
 from slackwater.dask_compat.batches import sizes
 from slackwater.dask_compat.batches.partitions import Spacing, Spooled
 from slackwater.dask_compat.batches.spool import Spool
-from slackwater.dask_compat.lookups.keys import Part, Words, is_arrow_text, text_of
 from slackwater.exchange import sharing
+from slackwater.exchange.keys import Part, Words, is_arrow_text, text_of
 from slackwater.exchange.rows import Numbers, offsets_of
 from slackwater.exchange.slices import CannotSliceError
 

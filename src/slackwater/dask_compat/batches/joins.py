@@ -20,10 +20,10 @@ from slackwater.dask_compat.batches.partitions import (
     numbered,
     whole_of,
 )
-from slackwater.dask_compat.lookups.keys import UnlikeKeysError, keys_of
 from slackwater.dask_compat.lookups.merging import index_of
 from slackwater.exchange import sharing
 from slackwater.exchange.columns import same_dtype
+from slackwater.exchange.keys import UnlikeKeysError, keys_of
 from slackwater.exchange.slices import INDEX, CannotSliceError, Pair, Side, Slicing, are_alike
 from slackwater.task.worker import let_go_of_inputs
 

@@ -13,6 +13,7 @@ from pandas.core.computation import expressions
 from slackwater.dask_compat.batches.partitions import labels_in
 from slackwater.dask_compat.batches.pipeline import Labels
 from slackwater.dask_compat.exchanges.indexes import are_columns
+from slackwater.dask_compat.lookups.planning import Mapper
 
 # Each row of their results depends on that row alone, provided that batches' types agree.
 _BY_ROW = (
@@ -68,7 +69,7 @@ def _is_by_row(expr: Any) -> bool:
     if kind is _expr.ToDatetime:  # the format would be taken from the first
         return bool((expr.operand("kwargs") or {}).get("format"))
     if kind is _expr.Map:
-        return expr.ndim == 1 and type(expr.operand("arg")) is dict
+        return expr.ndim == 1 and type(expr.operand("arg")) in (dict, Mapper)
     if isinstance(expr, _expr.RenameSeries) and not is_scalar(expr.operand("index")):
         return False  # it changes the labels
     if isinstance(expr, _expr.Binop) and not _is_as_numexpr_does_it(expr):

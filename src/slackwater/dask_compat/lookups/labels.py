@@ -17,7 +17,7 @@ from dask.dataframe.dispatch import hash_object_dispatch
 from dask.dataframe.shuffle import partitioning_index
 from pandas.core.util.hashing import _default_hash_key, combine_hash_arrays, hash_array
 
-from slackwater.dask_compat.lookups.keys import is_arrow_text, text_of
+from slackwater.exchange.keys import is_arrow_text, text_of
 from slackwater.exchange.native import call
 
 AT_ONCE = 1 << 15  # rows, which then stay in the cache from pass to pass

@@ -21,9 +21,9 @@ from dask.tokenize import tokenize
 from slackwater.dask_compat.expansion.frames import uniform
 from slackwater.dask_compat.lookups import labels, merging, series
 from slackwater.dask_compat.lookups.exprs import Constant, changed, new
-from slackwater.dask_compat.lookups.merging import LEFT, RIGHT
 from slackwater.dask_compat.lookups.sifting import sifted_sides
 from slackwater.dask_compat.private import convert_legacy_task
+from slackwater.exchange.index import LEFT, RIGHT
 
 Layer = dict[Hashable, Any]
 
@@ -55,7 +55,7 @@ class _Indexes(Constant):
         return Task(name, self.function, TaskRef((self.table._name, index)), *self.arguments)
 
 
-class _Mapper(Constant):
+class Mapper(Constant):
     """A series that would otherwise be an argument of each task."""
 
     _parameters: ClassVar[list[str]] = ["value", "user"]
@@ -88,22 +88,20 @@ def _fused(fused: Any, sifted: dict[str, Any]) -> Any:
 
 
 def _merge(merge: Any) -> Any:
-    sides, options = (merge.left, merge.right), merge.kwargs | {"result_meta": merge._meta}
+    sides = merge.left, merge.right
     table = LEFT if merge.left.npartitions < merge.right.npartitions else RIGHT
-    if not merging.can_be_table(LEFT if merge.how == "right" else RIGHT, options):
+    is_lookup = sides[table].npartitions == 1 < merge.npartitions
+    if not (is_lookup and merging.can_be_table(table, merge.kwargs)):
         return merge
-    function: Callable[..., Any] = merging.merge_pair
-    indexes = []
-    if sides[table].npartitions == 1 < merge.npartitions and merging.can_be_table(table, options):
-        function, options = merging.merge, options | {"table": table}
-        indexes.append(_index_of(sides[table], table, options))
+    options = merge.kwargs | {"result_meta": merge._meta, "table": table}
+    index = _index_of(sides[table], table, options)
 
     @uniform
     def task(name: Any, at: int) -> Task:
-        inputs = (merge._blockwise_arg(each, at) for each in (*sides, *indexes))
-        return Task(name, function, *inputs, **options)
+        inputs = (merge._blockwise_arg(each, at) for each in (*sides, index))
+        return Task(name, merging.merge, *inputs, **options)
 
-    return changed(merge, [*merge.operands, *indexes], _task=task)
+    return changed(merge, [*merge.operands, index], _task=task)
 
 
 def _broadcast(join: Any) -> Any:
@@ -156,7 +154,7 @@ def _map(mapped: Any) -> Any:
     if type(mapper) in (dict, pd.Series) and len(mapper) >= series.LEAST_VALUES:
         if type(mapper) is dict and set(map(type, mapper)) not in ({int}, {str}):
             return mapped
-        mapper = new(_Mapper, pd.Series(mapper), mapped._name)  # as pandas would, in each task
+        mapper = new(Mapper, pd.Series(mapper), mapped._name)  # as pandas would, in each task
     elif not isinstance(mapper, Expr) or mapper.npartitions > 1:
         return mapped
     index = new(_Indexes, mapper, series.index_of_mapper, [])

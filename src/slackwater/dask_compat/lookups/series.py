@@ -8,8 +8,8 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
-from slackwater.dask_compat.lookups.index import Index
-from slackwater.dask_compat.lookups.keys import UnlikeKeysError, keys_of
+from slackwater.exchange.index import Index
+from slackwater.exchange.keys import UnlikeKeysError, keys_of
 
 LEAST_VALUES = 64  # pandas hashes fewer in no time
 

@@ -11,8 +11,8 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
-from slackwater.dask_compat.lookups.keys import UnlikeKeysError, Words, keys_of, roughly
 from slackwater.exchange import sharing
+from slackwater.exchange.keys import UnlikeKeysError, Words, keys_of, roughly
 from slackwater.exchange.native import call
 from slackwater.task.worker import memory_limit
 

@@ -1,5 +1,5 @@
 // A hash table and a filter that are flat arrays, so they are stored and mapped like any result.
-// dask_compat/lookups calls these. They fetch memory well ahead of its use, which NumPy can't.
+// exchange/index.py and others call these. They fetch memory ahead of its use, as NumPy can't.
 
 #include <stdint.h>
 #include <string.h>

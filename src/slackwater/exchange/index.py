@@ -9,12 +9,18 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
+import pandas as pd
+from pandas._libs.lib import is_range_indexer
+from pandas.api.extensions import ExtensionArray
 
-from slackwater.dask_compat.lookups.keys import Part, UnlikeKeysError, Words, converted, kind_of
+from slackwater.exchange.keys import Part, UnlikeKeysError, Words, converted, kind_of
+from slackwater.exchange.matching import Pairs
 from slackwater.exchange.native import call
 
+LEFT, RIGHT = 0, 1
 BUCKET_BYTES = 64
 WORDS_A_BUCKET = 3  # on average, of the five that it can hold
+FEW_KEYS = 2048
 MOST_ROWS = 2**31  # so that two rows' numbers fit in a word
 IN_CACHE = 1 << 12  # buckets. Up to this many have one word each, so that hardly any is full
 
@@ -75,7 +81,20 @@ class Index:
         """How many of the table's rows each row matches."""
         return self._sizes(self.groups(keys))
 
-    def pairs(self, keys: list[Any], how: str) -> tuple[Any, Any]:
+    def pairs(self, keys: list[Any], how: str, table: int, length: int) -> Pairs | None:
+        """As pandas finds them, if the table is that side of a merge, and has that many rows."""
+        own, theirs = self._matching(keys, "left" if how == "right" else how)
+        pairs, lengths = (own, theirs), (len(keys[0]), length)
+        if table == LEFT:
+            pairs, lengths = pairs[::-1], lengths[::-1]
+            if how == "inner":
+                pairs = in_order(theirs, np.arange(len(keys[0])) if own is None else own)
+        left, right = map(_unless_all, pairs, lengths)
+        if how == "inner" and left is not None and len(left) == lengths[0]:
+            return None  # pandas 2 disorders an inner merge that drops as many rows as it repeats
+        return left, right
+
+    def _matching(self, keys: list[Any], how: str) -> tuple[Any, Any]:
         """The rows that match, in order, and the table's. None stands for each row once.
 
         "left" pairs a row that has no match with -1, and "leftsemi" gives only the first match.
@@ -101,6 +120,45 @@ class Index:
         if self.rows is None:
             return (groups >= 0).astype(np.intp)
         return np.where(groups < 0, 0, self.starts[groups + 1] - self.starts[groups])
+
+
+def pairs_between(left: list[Any], right: list[Any], how: str) -> Pairs | None:
+    """Given the keys of a merge that has no index yet. None if pandas is to find them."""
+    sides = left, right
+    if not all(_is_column(each) and 0 < len(each) < MOST_ROWS for each in (*left, *right)):
+        return None
+    table = LEFT if how == "right" or (how == "inner" and len(left[0]) < len(right[0])) else RIGHT
+    if len(left) == 1 and _is_quick_in_pandas(sides[table][0], sides[1 - table][0], how):
+        return None
+    try:
+        return Index.of(sides[table]).pairs(sides[1 - table], how, table, len(sides[table][0]))
+    except UnlikeKeysError:
+        return None
+
+
+def _is_column(values: Any) -> bool:
+    return (type(values) is np.ndarray or isinstance(values, ExtensionArray)) and values.ndim == 1
+
+
+def _is_quick_in_pandas(table: Any, other: Any, how: str) -> bool:
+    """It hashes a few numbers within the cache, walks two sorted sides, and knows a range."""
+    if not all(_are_numbers(each.dtype) for each in (table, other)):
+        return False
+    if len(pd.unique(table[:: len(table) // (4 * FEW_KEYS + 1) + 1])) < FEW_KEYS:
+        return True
+    if not pd.Index(table, copy=False).is_monotonic_increasing:
+        return False
+    if table.dtype.kind == "i" and how != "inner" and np.ptp(np.diff(table)) == 0:
+        return True
+    return bool(pd.Index(other, copy=False).is_monotonic_increasing)
+
+
+def _are_numbers(dtype: Any) -> bool:
+    return isinstance(dtype, np.dtype | pd.DatetimeTZDtype) and dtype.kind in "iumM"
+
+
+def _unless_all(rows: Any, count: int) -> Any:
+    return None if rows is None or is_range_indexer(rows, count) else rows
 
 
 def in_order(first: Any, second: Any) -> tuple[Any, Any]:
