@@ -1,8 +1,8 @@
 """What a task's payload means, and how a task process runs it. Nothing here imports Dask.
 
 A payload is a pickled list of steps: (name, input positions, expression), and then perhaps whether
-the step only reads, whether pandas may use numexpr, and whether the task stores views in today's
-way. An expression is a number, string, slice or None, which stands for itself, or a tuple that
+the step only reads, whether pandas may use numexpr, and in which way the task stores
+views. An expression is a number, string, slice or None, which stands for itself, or a tuple that
 starts with an operation. Expressions are immutable, so running a step again starts from the same
 arguments.
 
@@ -13,6 +13,7 @@ the compressed pickle of such a list, with a persistent ID in the place of each 
 from __future__ import annotations
 
 import contextlib
+import functools
 import io
 import itertools
 import pickle
@@ -163,13 +164,13 @@ class Step:
         expression: Expression,
         only_reads: bool = False,
         numexpr: bool = False,
-        keeps_views: bool = False,
+        keeps_views: int = 0,
     ) -> None:
         self.name = name
         self.inputs = inputs  # positions in TaskSpec.deps
         self.only_reads = only_reads  # it never changes an input, or hands on a view of one
         self.numexpr = numexpr
-        self.keeps_views = keeps_views  # see `views.keeps_fewer`; only the first step says so
+        self.keeps_views = keeps_views  # one of the ways in `views`; only the first step says so
         self._expression = expression
 
     def function(self) -> Any:
@@ -210,9 +211,10 @@ def load(payload: bytes) -> list[Step]:
     if type(loaded := pickle.loads(payload)) is tuple:
         loaded = _Filling(loaded[0], loaded[1:]).load()
     steps = list(itertools.starmap(Step, loaded))
-    if steps and not steps[0].keeps_views:
-        views.keeps_fewer.set(True)
-        until_unloaded.append(lambda: views.keeps_fewer.set(False))
+    if steps and (way := steps[0].keeps_views) < views.TODAYS_WAY:
+        for switch in views.FORMER_WAYS[way:]:
+            switch.set(True)
+            until_unloaded.append(functools.partial(switch.set, False))
     return steps
 
 

@@ -57,6 +57,16 @@ def test_a_task_of_a_release_stores_views_as_that_did():
         program.unload()
 
 
+@pytest.mark.parametrize("flags", [(), (False, False, True)])
+def test_a_task_of_a_release_fills_its_broadcasts(flags):
+    program.load(pickle.dumps([("old", (), None, *flags)]))
+    try:
+        stored = serialize([np.broadcast_to(each, (50, 50)) for each in (0.0, np.arange(50))])
+    finally:
+        program.unload()
+    assert all(each.flags.c_contiguous for each in deserialize(memoryview(stored.tobytes())))
+
+
 def test_a_task_of_a_release_hands_on_arrays_and_frames_as_that_did():
     whole, frame = np.arange(9.0), pd.DataFrame({"a": [1]})
     frame.source = "a file"

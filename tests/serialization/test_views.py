@@ -91,10 +91,12 @@ def test_one_field_of_packed_records_comes_back():
     assert np.array_equal(round_trip(table["f1"][::-1, 1:]), table["f1"][::-1, 1:])
 
 
-def test_a_block_of_zeros_can_be_written_to():
-    zeros = round_trip(np.broadcast_to(0.0, (50, 50)))
-    zeros[0, 0] = 1
-    assert zeros.sum() == 1
+@pytest.mark.parametrize("item", [0.0, True, np.arange(50), np.array("text", object)])
+def test_a_broadcast_stays_a_view_that_can_only_be_read(item):
+    view = np.broadcast_to(item, (50, 50))
+    loaded = round_trip(view)
+    assert np.array_equal(loaded, view) and loaded.dtype == view.dtype
+    assert loaded.strides == view.strides and not loaded.flags.writeable
 
 
 def test_a_gap_holds_nothing_of_the_larger_array():

@@ -53,6 +53,7 @@ from slackwater.protocol.clients import Options, TaskSpec
 from slackwater.serialization import links, loans, nans, serialize
 from slackwater.serialization.class_news import take_news
 from slackwater.serialization.generators import Naming
+from slackwater.serialization.views import TODAYS_WAY
 from slackwater.system.arithmetic import uses_numexpr
 
 EMBEDDED_ARGUMENT_BYTES = 4 * KIB  # a larger argument or function becomes a literal
@@ -168,7 +169,7 @@ class Encoder:
 
     def _payload(self, steps: list[EncodedStep]) -> bytes:
         as_here: list[Any] = [(*step, False, True) for step in steps] if self._numexpr else [*steps]
-        as_here[0] = *steps[0], False, self._numexpr, True
+        as_here[0] = *steps[0], False, self._numexpr, TODAYS_WAY
         payload = pickle.dumps(as_here, 5)
         return pickle.dumps(nans.by_name(as_here), 5) if nans.may_be_in([payload]) else payload
 

@@ -22,6 +22,11 @@ from slackwater.serialization.canonical import Call
 # integers lost their gaps, whose broadcasts of one float were loaded dense, and whose arrays lost
 # their attributes and the memory that they shared; and of all that was computed from those.
 keeps_fewer = ContextVar("keeps_fewer", default=False)
+# Set for one from 1 to 6, whose broadcasts of zeros, or of anything but floats, were loaded dense.
+fills_broadcasts = ContextVar("fills_broadcasts", default=False)
+# A task's payload has the number of its way. It sets those of these from that place on.
+FORMER_WAYS = keeps_fewer, fills_broadcasts
+TODAYS_WAY = len(FORMER_WAYS)
 
 
 class Core(NamedTuple):
@@ -71,7 +76,8 @@ def reduce_view(array: Any, spaced: Callable[[Any], Any] = lambda _: None) -> An
     repeats, has_gaps = items.size < array.size, array.dtype.kind in "fc"
     unrepeated = math.prod(n for n, step in zip(array.shape, array.strides, strict=True) if step)
     is_blank = has_gaps and items.size == 1 and (keeps_fewer.get() or not items.any())
-    if repeats and items.size == unrepeated and (is_blank or not has_gaps):
+    is_broadcast = repeats and items.size == unrepeated
+    if is_broadcast and (is_blank or not has_gaps) and fills_broadcasts.get():
         return NotImplemented  # see `reduce_broadcast`
     if array.dtype.kind in "iu" and array.itemsize == 8:
         has_gaps = not (repeats or keeps_fewer.get())
@@ -108,7 +114,7 @@ def _restrided(array: Any, shape: Any, strides: list[int], writeable: bool = Tru
 
 
 def reduce_broadcast(array: Any) -> Any:
-    """Stores each repeated item once. It is loaded whole, so that a task may write to it."""
+    """Stores each repeated item once. It is loaded whole."""
     import numpy as np
 
     core = array[tuple(slice(None if stride else 1) for stride in array.strides)]
