@@ -26,6 +26,7 @@ TINY = {
     "client_cost": ("--sizes 100", ""),
     "dashboard_cost": ("--nodes 1 --keep-mib 4 --pairs 1", ""),
     "history_cost": ("--jobs 50 --users 2", ""),
+    "joins": (". --files 3 --workers 1 --slots 2", "ROWS = 1000"),
     "kept_results": ("--tasks 2000", ""),
     "links": ("1 127.0.8.1 127.0.8.2; 1 127.0.8.2 127.0.8.1", ""),
     "many_clients": ("--clients 2 --workers 1", "SECONDS = LARGE_JOB_SECONDS = 0.3"),

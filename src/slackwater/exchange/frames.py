@@ -17,6 +17,7 @@ import numpy as np
 import pandas as pd
 
 from slackwater.exchange import columns, notes, orders, sharing, surveys
+from slackwater.exchange.encodings import encoded
 from slackwater.exchange.following import Following
 from slackwater.exchange.pieces import pieces_of
 from slackwater.exchange.rows import Numbers, Rows, chunks, chunks_of, pickled
@@ -76,6 +77,15 @@ def cut_by_digit(
     layout = _with_order(_layout(frame, meta, True), frame, labels)
     rows = Rows(len(frame), columns.flatten(frame, None, True), labels, layout)
     return _with_meaning(rows, frame)
+
+
+def cut_encoded(*arguments: Any) -> Rows:
+    """The tasks that releases stored name `cut`, since their blocks must keep their bytes."""
+    return _encoded(cut(*arguments))
+
+
+def cut_encoded_by_digit(*arguments: Any) -> Rows:
+    return _encoded(cut_by_digit(*arguments))
 
 
 def may_mix(layouts: list[bytes]) -> bool:
@@ -160,6 +170,11 @@ def cut_evenly(frame: Any, count: int) -> Rows:
 
 def open_piece(runs: list[Rows]) -> Any:
     return deserialize(next(chunks_of(runs)), copy=True)
+
+
+def _encoded(rows: Rows) -> Rows:
+    rows.columns = list(map(encoded, rows.columns))
+    return rows
 
 
 def _unsorted_sources(runs: list[Rows]) -> Numbers:

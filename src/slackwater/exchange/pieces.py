@@ -9,6 +9,7 @@ from __future__ import annotations
 import struct
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from itertools import islice
 from math import prod
 from typing import Any
 
@@ -18,6 +19,7 @@ from xxhash import xxh3_64_intdigest
 
 from slackwater.config.limits import INLINE_BYTES
 from slackwater.exchange.blocks import FRAME, HEAD, MARK
+from slackwater.exchange.encodings import EncodedText, EncodedWords, Flags
 from slackwater.exchange.native import call
 from slackwater.exchange.rows import (
     NOTES,
@@ -42,6 +44,7 @@ from slackwater.exchange.stored import StoredSection
 
 # Blocks store these by number.
 _KINDS: tuple[type[Column], ...] = (Fixed, Text, Chunks, Objects, Origins, Narrowed, MixedOrigins)
+_KINDS += Flags, EncodedWords, EncodedText
 _WORD = 8
 _FIELDS = 3  # of a header, before the buffers' lengths
 
@@ -110,6 +113,12 @@ class Pieces:
         """Their rows, in as few runs as can be."""
         return [_join(self.data, starts) for starts in self._alike()]
 
+    def text_size(self) -> int:
+        """The bytes of their encoded text, once they are joined."""
+        columns = (each for starts in self._alike() for each in _columns(self.data, starts)[2])
+        texts = (buffers for kind, buffers in columns if kind is EncodedText)
+        return sum(int(EncodedText.plain_sizes(each).sum()) for each in texts)
+
     def layouts(self) -> list[bytes]:
         """The distinct ones, but for notes'."""
         firsts = (_head(self.data, starts[0]) for starts in self._alike())
@@ -161,7 +170,10 @@ def _head(data: NDArray[np.uint8], start: int) -> tuple[int, bytes, bytes]:
     return source, data[start:][:kinds].tobytes(), data[start + kinds :][:layout].tobytes()
 
 
-def _join(data: NDArray[np.uint8], starts: Words) -> Rows:
+def _columns(
+    data: NDArray[np.uint8], starts: Words
+) -> tuple[Words, Words, list[tuple[type[Column], list[Spans]]]]:
+    """The sources and rows of pieces that are alike, and each column's kind and buffers."""
     first = starts[0]
     width = _WORD * (_FIELDS + int(data[first:][: _WORD * _FIELDS].view(np.int64)[-1]))
     headers = Spans(data, starts, np.full(len(starts), width)).end_to_end().view(np.int64)
@@ -170,13 +182,17 @@ def _join(data: NDArray[np.uint8], starts: Words) -> Rows:
     for each in lengths:
         buffers.append(Spans(data, starts, each))
         starts = starts + each
-    _, kinds, layout = _head(data, first)
-    rows = Rows(int(counts.sum()), [], layout=layout, source=int(sources[0]))
-    rows.pieces, buffers = (sources, counts), buffers[2:]
-    for kind in map(_KINDS.__getitem__, kinds):
+    kinds, left = map(_KINDS.__getitem__, _head(data, first)[1]), iter(buffers[2:])
+    return sources, counts, [(kind, list(islice(left, kind.BUFFERS))) for kind in kinds]
+
+
+def _join(data: NDArray[np.uint8], starts: Words) -> Rows:
+    sources, counts, columns = _columns(data, starts)
+    rows = Rows(int(counts.sum()), [], layout=_head(data, starts[0])[2], source=int(sources[0]))
+    rows.pieces = sources, counts
+    for kind, buffers in columns:
         if issubclass(kind, Origins):
             rows.origins, rows.is_mixed = buffers[0], kind is MixedOrigins
         else:
-            rows.columns.append(kind.join(counts, buffers[: kind.BUFFERS]))
-        del buffers[: kind.BUFFERS]
+            rows.columns.append(kind.join(counts, buffers))
     return rows

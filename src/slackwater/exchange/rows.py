@@ -34,7 +34,7 @@ def offsets_of(lengths: Any) -> Words:
     return offsets
 
 
-def _require(fits: Any) -> None:
+def require(fits: Any) -> None:
     """Native code trusts the lengths that it is given."""
     if not fits:
         raise ValueError("a column's bytes are not as many as its type and its rows promise")
@@ -54,11 +54,11 @@ class Division:
         if len(sections) and not 0 <= sections.min() <= sections.max() < count:
             raise ValueError(f"a row is meant for a section that is not one of the {count}")
         self.sections, self.count = np.ascontiguousarray(sections, np.uint32), count
-        self.rows = self._tally(None)  # by section
+        self.rows = self.tally(None)  # by section
 
     def fixed(self, values: NDArray[Any], narrowed: bool = False) -> Outgoing:
         """Rows of 8 bytes can be `narrowed`, by leaving out high bytes that only repeat a sign."""
-        _require(len(values) == len(self.sections))
+        require(len(values) == len(self.sections))
         values = values if values.ndim == 1 else np.ascontiguousarray(values)
         source = values, values.strides[0]
         width = call("narrowest", len(values), *source) if narrowed else values[:1].nbytes
@@ -66,7 +66,7 @@ class Division:
 
     def spans(self, data: Any, starts: Any, lengths: Any) -> Outgoing:
         starts, lengths = words(starts), words(lengths)
-        return self._outgoing(self._tally(lengths), "scatter_spans", data, starts, lengths)
+        return self._outgoing(self.tally(lengths), "scatter_spans", data, starts, lengths)
 
     def items(self, items: Sequence[Any]) -> Outgoing:
         arrays = [np.frombuffer(each, np.uint8) for each in items]
@@ -79,10 +79,21 @@ class Division:
         return Outgoing(spans.sizes, write)
 
     def boxes(self, boxes: Boxes) -> Outgoing:
-        return self._outgoing(self._tally(boxes.lengths), "scatter_boxes", *boxes.arguments())
+        return self._outgoing(self.tally(boxes.lengths), "scatter_boxes", *boxes.arguments())
 
-    def _tally(self, lengths: Words | None) -> Words:
-        _require(lengths is None or len(lengths) == len(self.sections))
+    def nothing(self) -> Outgoing:
+        return Outgoing(np.zeros(self.count, np.int64), lambda _: None)
+
+    def tiled(self, array: NDArray[Any]) -> NDArray[np.uint8]:
+        """Its bytes, once for each section that has rows."""
+        return np.tile(array.view(np.uint8), (int(np.count_nonzero(self.rows)), 1))
+
+    def heads(self, tiled: NDArray[np.uint8]) -> Outgoing:
+        return Division(np.flatnonzero(self.rows), self.count).fixed(tiled)
+
+    def tally(self, lengths: Words | None) -> Words:
+        """The sum of each section's rows' lengths, or else their number."""
+        require(lengths is None or len(lengths) == len(self.sections))
         sums = np.zeros(self.count, np.int64)
         call("tally", len(self.sections), self.sections, 0 if lengths is None else lengths, sums)
         return sums
@@ -107,16 +118,16 @@ class Spans:
 
     def end_to_end(self, whole: NDArray[Any] | None = None) -> NDArray[np.uint8]:
         whole = np.empty(self.lengths.sum(), np.uint8) if whole is None else whole
-        _require(whole.flags.c_contiguous and whole.nbytes == self.lengths.sum())
+        require(whole.flags.c_contiguous and whole.nbytes == self.lengths.sum())
         call("join_spans", len(self.starts), whole, self.data, self.starts, self.lengths)
         return whole
 
     def widened(self, counts: Words, whole: NDArray[Any] | None = None) -> Words:
         """Joins narrowed rows, of which each part has one of `counts`."""
         whole = np.empty(counts.sum(), np.int64) if whole is None else whole
-        _require(whole.flags.c_contiguous and whole.nbytes == 8 * counts.sum())
+        require(whole.flags.c_contiguous and whole.nbytes == 8 * counts.sum())
         widths = (self.lengths // np.maximum(counts, 1)).clip(1, 8)
-        _require(np.array_equal(self.lengths, widths * counts))
+        require(np.array_equal(self.lengths, widths * counts))
         call("join_words", len(counts), whole, self.data, self.starts, self.lengths, counts)
         return whole
 
@@ -125,7 +136,7 @@ class Boxes:
     """Slices of an array, one for each combination of its axes' cuts, in C order."""
 
     def __init__(self, array: NDArray[Any], edges: Sequence[Words]) -> None:
-        _require(all(each[-1] <= length for each, length in zip(edges, array.shape, strict=True)))
+        require(all(each[-1] <= length for each, length in zip(edges, array.shape, strict=True)))
         self.array = array
         shapes = np.empty((*(len(each) - 1 for each in edges), array.ndim + 1), np.int64)
         shapes[..., -1] = array.itemsize  # its bytes are one more axis
@@ -181,7 +192,7 @@ class Fixed:
         return int(parts.lengths.sum() // max(self._counts.sum(), 1)) or 1
 
     def _copy(self, parts: Spans, whole: NDArray[Any]) -> None:
-        _require(np.array_equal(parts.lengths, self._width(parts) * self._counts))
+        require(np.array_equal(parts.lengths, self._width(parts) * self._counts))
         parts.end_to_end(whole)
 
     def cut(self, division: Division) -> list[Outgoing]:
@@ -218,10 +229,15 @@ class Text:
     offsets: Words
     data: Any
 
-    def cut(self, division: Division) -> list[Outgoing]:
+    def checked(self) -> tuple[Words, NDArray[np.uint8]]:
+        """Its rows' lengths, and its bytes."""
         lengths, data = np.diff(self.offsets), np.frombuffer(self.data, np.uint8)
         if lengths.any():
-            _require(lengths.min() >= 0 and 0 <= self.offsets[0] <= self.offsets[-1] <= len(data))
+            require(lengths.min() >= 0 and 0 <= self.offsets[0] <= self.offsets[-1] <= len(data))
+        return lengths, data
+
+    def cut(self, division: Division) -> list[Outgoing]:
+        lengths, data = self.checked()
         return [
             division.fixed(lengths, narrowed=True),
             division.spans(data, self.offsets[:-1], lengths),
@@ -230,7 +246,7 @@ class Text:
     @classmethod
     def join(cls, counts: Words, buffers: Sequence[Spans]) -> Text:
         offsets, data = offsets_of(buffers[0].widened(counts)), buffers[1].end_to_end()
-        _require(offsets[-1] == len(data))
+        require(offsets[-1] == len(data))
         return cls(offsets, data)
 
 
@@ -252,7 +268,7 @@ class Chunks:
     @classmethod
     def join(cls, counts: Words, buffers: Sequence[Spans]) -> Chunks:
         lengths, data = buffers[0].end_to_end().view(np.int64), buffers[1]
-        _require(lengths.sum() == data.lengths.sum())
+        require(lengths.sum() == data.lengths.sum())
         gaps = data.starts - offsets_of(data.lengths)[:-1]  # before each piece's data
         starts = offsets_of(lengths)[:-1] + np.repeat(gaps, buffers[0].lengths // lengths.itemsize)
         return cls(Spans(data.data, starts, lengths))

@@ -55,9 +55,17 @@ class Side:
     def rows(self) -> int:
         return sum(int(counts.sum()) for counts, _ in self._runs)
 
-    @property
+    @cached_property
     def frame_size(self) -> int:
-        return max(self.size, 8 * self.rows * self.columns)
+        text = sum(each.text_size() for each in runs_of_pieces(self._section))
+        return max(self.size, text + 8 * self.rows * self.columns)
+
+    def row_size(self) -> int:
+        """On disk, that of the first rows. Their text may be far longer than its codes."""
+        if not self.is_on_disk:
+            return self.frame_size // max(self.rows, 1)
+        first = next(runs_of_pieces(self._section))
+        return 8 * self.columns + first.text_size() // max(int(first.rows().sum()), 1)
 
     @property
     def is_uniform(self) -> bool:

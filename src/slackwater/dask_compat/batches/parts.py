@@ -28,13 +28,12 @@ from slackwater.task.worker import let_go_of_inputs, note_cut
 
 PARTS = "parts"  # the key of a pipeline's input that is several partitions
 MOST_WITNESSES = 256
-MOST_WIDENED = 8  # times its bytes in a section, that a frame can take
 
 
 def cut_output(task: Any, values: dict[Any, Any]) -> Any:
     """The cutter of the task that opens a shuffle's output."""
     (side,) = (values[each] for each in task.dependencies)
-    if type(side) is not Side or (1 + 2 * MOST_WIDENED) * side.size < sizes.room():
+    if type(side) is not Side:
         return NotImplemented
     if side.size < sizes.room() / 2 and side.stored_size + 2 * side.frame_size < sizes.room():
         return NotImplemented
@@ -52,7 +51,7 @@ class _Output(Source):
 
     def _slices(self) -> Iterator[Any]:
         side, has_rows = self._side, False
-        row = 8 * side.columns if side.is_on_disk else side.frame_size // max(side.rows, 1)
+        row = side.row_size()
         for each in side.slices(max(sizes.batch_bytes() // row, 1)):
             has_rows = True
             yield each

@@ -252,7 +252,7 @@ def _direct(shuffle: Any, is_bare: bool, files: Parts) -> Layer:
         noted = (None,) if is_one_step else (route, item(span_of, at))
         given = by, meta, index, item(pieces, at), only, item(counts, at), *noted
         part = TaskRef((names[0], *(item(each, at) for each in places)))
-        cuts[at] = Task(None, frames.cut, part, *given)
+        cuts[at] = Task(None, frames.cut_encoded, part, *given)
     label = name
     if shuffle.frame._name in files:
         kind, _, token = name.rpartition("-")
@@ -303,7 +303,7 @@ def _staged(shuffle: Any) -> Layer:
 
     def exchange(label: str, inputs: list[Any], outputs: list[Any], *digit: int) -> None:
         cuts = [
-            Task(None, frames.cut_by_digit, TaskRef(key), by, meta, index, piece, *digit)
+            Task(None, frames.cut_encoded_by_digit, TaskRef(key), by, meta, index, piece, *digit)
             for piece, key in enumerate(inputs)
         ]
         joins = {at: (key, frames.join, None, meta, index, at) for at, key in enumerate(outputs)}

@@ -5,19 +5,12 @@
 #include <stdint.h>
 #include <string.h>
 
+#include "spans.h"
+
 #define EXPORT __attribute__((visibility("default")))
 #define MOST_AXES 65  // numpy's 64, and the bytes of an item
-#define WORD 8
 #define FRAME_BYTES (2 * WORD)  // a section's length and checksum
 #define HEADER_WORDS 3          // a piece's source, rows and number of buffers
-
-typedef int64_t number;
-
-static number word_at(const char *address, number index) {
-    number word;
-    memcpy(&word, address + WORD * index, WORD);
-    return word;
-}
 
 EXPORT void tally(number count, const uint32_t *sections, const number *lengths, number *sums) {
     for (number row = 0; row < count; row++) sums[sections[row]] += lengths ? lengths[row] : 1;
@@ -75,14 +68,6 @@ EXPORT void join_words(
         const char *from = base + starts[at] + width - WORD;
         for (number left = rows[at]; left--; from += width) *to++ = word_at(from, 0) >> unused;
     }
-}
-
-// Short strings differ in length, which libc's branches would guess wrong. These words may overlap.
-static inline void copy_span(char *to, const char *from, number length) {
-    if (length < WORD || length > 4 * WORD) return (void)memcpy(to, from, length);
-    number last = length - WORD, second = last < WORD ? last : WORD, third = last - second;
-    memcpy(to, from, WORD), memcpy(to + second, from + second, WORD);
-    memcpy(to + third, from + third, WORD), memcpy(to + last, from + last, WORD);
 }
 
 EXPORT void scatter_spans(

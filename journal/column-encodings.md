@@ -1,0 +1,58 @@
+# Short forms for a shuffle's columns
+
+## The problem
+
+A night of several joins kept slots waiting for sections a quarter of the time, on one machine. It
+spilled 22 GiB while its results never took more than 3.3 of the caps' 8. `python -m benchmarks.joins`
+does the same. With 48 files on two workers of 2 slots and 1 GiB, slots waited for 38% of the time,
+results peaked at 0.8 GiB, and 10.3 GiB were exchanged and spilled.
+
+- **The wait is the disk's.** A gather reads spilled blocks, but a report counts it as a copy. The worst
+  stage moved 470 MB/s, and `dd` got 505 from the same disk.
+- **Results have under half of the cap** because the rest is in use: by the libraries, by each slot's
+  two frames and their merge, and by sections that are being gathered.
+- **So nearly every block is written.** Each join's blocks are four times that room, and none can go
+  before its last section is read. No order of eviction can keep over a quarter of them.
+- **Blocks were the only results that [are never packed](packed-tier.md)**, since their sections are
+  read where they lie. Three quarters of their bytes were text.
+
+So the way to wait less is to have fewer bytes.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| Gather more outputs at once | My first guess | Not built: the disk was already full |
+| LZ4 or zstd for each section, as a block spills | Costs nothing while blocks fit | Not built: [0.69 for 1.7 s a GiB, or 0.59 for 3.9](packed-sections.md). It needs a second index, and saves no memory |
+| **Encode each column as it is cut** | Also saves memory, copies, checksums and links | Is paid for even if all would fit |
+
+A million rows, cut for 128 outputs and joined again, on one core:
+
+| Column | Bytes a row, before and after | Milliseconds, before and after |
+|---|---|---|
+| Keys such as `sku-123456789` | 16.9, 6.8 | 28, 51 |
+| 500 distinct notes | 21.7, 3.8 | 33, 36 |
+| Prices in cents | 8, 3 | 7, 12 |
+| Times in whole seconds of a month | 8, 3 | 8, 14 |
+| Text with no pattern | 14.9, 13.9 | 23, 26 |
+| Random floats | 8, 8 | 7, 8 |
+
+Each byte that is left out also spares two or three copies and two checksums, about 2 ms a MB, so even
+in memory this comes out about level. The night above exchanged 4.8 GiB, waited for 9% of the time, and
+took 32 s for 49.5, in single runs on a shared disk.
+
+## What shaped it
+
+- **A piece describes itself.** If sources that chose differently had different kinds of column, an
+  output would be joined from many small frames, and not from one run.
+- **The choice follows from a source's values alone**, so a block that is made again is the same.
+- **An unopened output knows its plain size.** It is cut into slices by that, and codes can stand for
+  a hundred times their bytes.
+- **Tasks that a release stored cut as before**, since their blocks' checksums are on record.
+
+## What failed
+
+- Every nth row was first the sample. Days that came in turn then seemed to be three apart, the rule
+  failed on the whole column, and nothing was saved.
+- A dictionary for texts of four bytes saved 3 bytes a row for 15 ms. Short text is now left alone.
+- Lengths, starts and sizes for packed text as NumPy arrays cost 13 ms more than writing them in the loop.
