@@ -8,7 +8,7 @@ own `concat`. Where one exchange stands for several of Dask's steps, `surveys` d
 from __future__ import annotations
 
 import pickle
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
 from itertools import pairwise
 from typing import Any
@@ -17,6 +17,7 @@ import numpy as np
 import pandas as pd
 
 from slackwater.exchange import columns, notes, orders, sharing, surveys
+from slackwater.exchange.dictionaries import Dictionaries, add_codes, without_categories
 from slackwater.exchange.encodings import encoded
 from slackwater.exchange.following import Following
 from slackwater.exchange.pieces import pieces_of
@@ -88,6 +89,19 @@ def cut_encoded_by_digit(*arguments: Any) -> Rows:
     return _encoded(cut_by_digit(*arguments))
 
 
+def cut_with_codes(
+    cutter: Callable[..., Rows], places: tuple[int, ...], frame: Any, by: str, meta: Any, *more: Any
+) -> Rows:
+    """For a frame whose categories in those places are unknown: see `dictionaries`."""
+    blanked, arrays = without_categories(frame, meta, places)
+    if not arrays or (rows := cutter(blanked, by, meta, *more)).layout == PICKLED:
+        return cutter(frame, by, meta, *more)
+    sent = slice(None) if rows.count == len(frame) else np.isin(frame[by], rows.labels)
+    _, piece, *_ = more
+    add_codes(rows, arrays, sent, is_first=not piece)
+    return _with_meaning(rows, frame)
+
+
 def may_mix(layouts: list[bytes]) -> bool:
     """Whether sources differ in form. Their outputs then sort their rows, and can't be sliced."""
     if PICKLED in layouts:
@@ -97,12 +111,18 @@ def may_mix(layouts: list[bytes]) -> bool:
 
 
 def output_of(
-    section: Any, by: str, meta: Any, index: int, output: int, survey: surveys.Survey | None
+    section: Any,
+    by: str | None,
+    meta: Any,
+    index: int,
+    output: int,
+    survey: surveys.Survey | None,
+    dictionaries: Dictionaries | None = None,
 ) -> Any:
     pieces = pieces_of(section)
     is_sorted_later = survey is not None and survey.differences is not None
     runs = pieces.runs_by_layout() if is_sorted_later else pieces.runs()
-    return join(runs, by, meta, index, output, survey)
+    return join(runs, by, meta, index, output, survey, dictionaries=dictionaries)
 
 
 def sources_of(runs: list[Rows]) -> Numbers:
@@ -119,6 +139,7 @@ def join(
     survey: surveys.Survey | None = None,
     is_slice: bool = False,
     in_rows: set[int] | None = None,
+    dictionaries: Dictionaries | None = None,
 ) -> Any:
     """The runs are an output's, or if it `is_slice`, some of its several pieces'.
 
@@ -137,7 +158,8 @@ def join(
             is_joined = is_slice or _has_several_sources(run)
             sources = run.sources() if is_followed or not is_joined else np.zeros(0, np.intp)
             own = sharing.in_rows_of(run.layout) if in_rows is None or run.count == 1 else in_rows
-            yield columns.rebuild(run, by, meta, with_index, output, is_joined, own), sources
+            rebuild = partial(columns.rebuild, run, by, meta, with_index, output, is_joined, own)
+            yield dictionaries.rebuild(run, rebuild) if dictionaries else rebuild(), sources
             return
         for chunk, source in zip(chunks_of([run]), run.sources(), strict=True):
             frame = deserialize(chunk, copy=True)

@@ -24,6 +24,7 @@ from slackwater.exchange.native import call
 from slackwater.exchange.rows import (
     NOTES,
     Chunks,
+    Codes,
     Column,
     Division,
     Fixed,
@@ -44,7 +45,7 @@ from slackwater.exchange.stored import StoredSection
 
 # Blocks store these by number.
 _KINDS: tuple[type[Column], ...] = (Fixed, Text, Chunks, Objects, Origins, Narrowed, MixedOrigins)
-_KINDS += Flags, EncodedWords, EncodedText
+_KINDS += Flags, EncodedWords, EncodedText, Codes
 _WORD = 8
 _FIELDS = 3  # of a header, before the buffers' lengths
 

@@ -221,6 +221,12 @@ class Narrowed(Fixed):
         parts.widened(self._counts, whole)
 
 
+class Codes(Narrowed):
+    """Places among their source's own categories. They follow a frame's other columns."""
+
+    __slots__ = ()
+
+
 @dataclass(slots=True)
 class Text:
     """Many short strings, as in Arrow: row i is `data[offsets[i] : offsets[i + 1]]`."""

@@ -8,7 +8,7 @@ from __future__ import annotations
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
 from datetime import date
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import accumulate, chain, pairwise
 from typing import Any
 
@@ -17,6 +17,7 @@ import pandas as pd
 
 from slackwater.exchange import frames, sharing
 from slackwater.exchange.columns import is_inferred, same_dtype
+from slackwater.exchange.dictionaries import Dictionaries
 from slackwater.exchange.notes import is_spaced, unspaced
 from slackwater.exchange.pieces import Pieces, runs_of_pieces
 from slackwater.exchange.rows import Numbers
@@ -36,7 +37,18 @@ class CannotSliceError(Exception):
 class Side:
     """An exchange's output that is not a frame yet. If it is stored, it becomes one."""
 
-    def __init__(self, section: Any, by: str, meta: Any, index: int, output: int, survey: Any):
+    def __init__(
+        self,
+        section: Any,
+        by: str,
+        meta: Any,
+        index: int,
+        output: int,
+        survey: Any,
+        dictionaries: Dictionaries | None = None,
+    ) -> None:
+        self._dictionaries = dictionaries
+        self._join = partial(frames.join, dictionaries=dictionaries)
         self._section, self._arguments, self._survey = section, (by, meta, index, output), survey
         self._whole: Any = None
         self.keeps_index, self.size = index == frames.KEPT, len(section)
@@ -82,7 +94,7 @@ class Side:
         if not (self.keeps_index and is_inferred(self._arguments[1].index)):
             return pieces.rows()
         pickles = (Pieces(pieces.data, each).runs() for each in pieces.starts[:, None])
-        return np.array([len(frames.join(each, *self._arguments)) for each in pickles], np.int64)
+        return np.array([len(self._join(each, *self._arguments)) for each in pickles], np.int64)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return frame_of, (self.whole(),)
@@ -90,7 +102,8 @@ class Side:
     def whole(self) -> Any:
         """Lets go of the section, so there can be no slices afterwards."""
         if self._whole is None:
-            self._whole = frames.output_of(self._section, *self._arguments, self._survey)
+            found = self._survey, self._dictionaries
+            self._whole = frames.output_of(self._section, *self._arguments, *found)
             self.close()
         return self._whole
 
@@ -122,7 +135,7 @@ class Side:
             else None
         )
         for some in batches():
-            frame = frames.join(some.runs(), *self._arguments, survey, are_several, in_rows)
+            frame = self._join(some.runs(), *self._arguments, survey, are_several, in_rows)
             frame.index = unspaced(frame.index) if self.keeps_index else frame.index
             if frame.index.dtype == object and frame.index.nlevels == 1 and are_several:
                 frame.index = frame.index.append(frame.index[:0])  # infers a type, as for the whole

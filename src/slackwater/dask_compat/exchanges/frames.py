@@ -177,12 +177,41 @@ def _stages(shuffle: Any) -> tuple[int, int]:
     return count_stages(sources, max_branch)
 
 
-def _has_unknown_categories(meta: Any) -> bool:
+def _is_unknown(dtype: Any) -> bool:
     from dask.dataframe.utils import UNKNOWN_CATEGORIES
 
-    dtypes = [*meta.dtypes, *getattr(meta.index, "dtypes", [meta.index.dtype])]
-    categories = (dtype.categories for dtype in dtypes if dtype.name == "category")
-    return any(len(each) == 0 or UNKNOWN_CATEGORIES in each for each in categories)
+    if dtype.name != "category":
+        return False
+    return len(dtype.categories) == 0 or UNKNOWN_CATEGORIES in dtype.categories
+
+
+def _has_unknown_categories(meta: Any) -> bool:
+    return any(map(_is_unknown, [*meta.dtypes, *getattr(meta.index, "dtypes", [meta.index.dtype])]))
+
+
+def _unknown_places(meta: Any) -> tuple[int, ...]:
+    return tuple(place for place, dtype in enumerate(meta.dtypes) if _is_unknown(dtype))
+
+
+def _cutting(cutter: Any, unknown: tuple[int, ...]) -> tuple[Any, ...]:
+    """A source's function, and any arguments that come before its frame."""
+    from slackwater.exchange import frames
+
+    return (frames.cut_with_codes, cutter, unknown) if unknown else (cutter,)
+
+
+def _declare_step(
+    name: str, cuts: Any, joins: dict[Any, Any], count: int, unknown: tuple[int, ...]
+) -> Layer:
+    """One of Dask's steps. If some categories are `unknown`, each join also takes them, united."""
+    from slackwater.exchange import dictionaries
+
+    if not unknown:
+        return declare(name, cuts, joins, count)
+    united = TaskRef((f"categories-{name}", 0))
+    joins = {output: (*join, united) for output, join in joins.items()}
+    joins[count] = united.key, dictionaries.unite, unknown
+    return declare(name, cuts, joins, count + 1, noted=1)
 
 
 def _depends_on_values(shuffle: Any, is_bare: bool) -> bool:
@@ -248,11 +277,12 @@ def _direct(shuffle: Any, is_bare: bool, files: Parts) -> Layer:
     ]
     counts = [count] + [0] * (bounds[-1] - 1)
     cuts: Layer = {}
+    unknown = _unknown_places(meta)  # which Dask must then shuffle in one step
     for at in each_of(bounds[-1]):
         noted = (None,) if is_one_step else (route, item(span_of, at))
         given = by, meta, index, item(pieces, at), only, item(counts, at), *noted
         part = TaskRef((names[0], *(item(each, at) for each in places)))
-        cuts[at] = Task(None, frames.cut_encoded, part, *given)
+        cuts[at] = Task(None, *_cutting(frames.cut_encoded, unknown), part, *given)
     label = name
     if shuffle.frame._name in files:
         kind, _, token = name.rpartition("-")
@@ -273,7 +303,7 @@ def _direct(shuffle: Any, is_bare: bool, files: Parts) -> Layer:
                 survey,
             )
     if survey is None:
-        return declare(label, cuts, joins, count) | layer
+        return _declare_step(label, cuts, joins, count, unknown) | layer
     form = meta, index != frames.DROPPED
     if len(spans) == 1:
         joins[count] = survey.key, surveys.survey, route, bounds, *form
@@ -301,13 +331,16 @@ def _staged(shuffle: Any) -> Layer:
     layer: Layer = {(empty := f"empty-{name}"): DataNode(empty, meta)}
     keys: list[Any] = [*shuffle.frame.__dask_keys__(), *[empty] * (splits**stages - sources)]
 
+    cutting = _cutting(frames.cut_encoded_by_digit, unknown := _unknown_places(meta))
+    join = Unopened(frames.output_of), None, meta, index
+
     def exchange(label: str, inputs: list[Any], outputs: list[Any], *digit: int) -> None:
         cuts = [
-            Task(None, frames.cut_encoded_by_digit, TaskRef(key), by, meta, index, piece, *digit)
+            Task(None, *cutting, TaskRef(key), by, meta, index, piece, *digit)
             for piece, key in enumerate(inputs)
         ]
-        joins = {at: (key, frames.join, None, meta, index, at) for at, key in enumerate(outputs)}
-        layer.update(declare(f"{name}-{label}", cuts, joins, len(outputs)))
+        joins = {at: (key, *join, at, None) for at, key in enumerate(outputs)}
+        layer.update(_declare_step(f"{name}-{label}", cuts, joins, len(outputs), unknown))
 
     for stage in range(stages):
         made, step = [(f"stage-{name}", stage, at) for at in range(len(keys))], splits**stage
