@@ -1,5 +1,8 @@
 """A hot pandas table has its index hashed once a worker, and no task sees another's change."""
 
+import os
+
+import dask
 import numpy as np
 import pandas as pd
 import pytest
@@ -72,3 +75,19 @@ def test_other_frames_stay_in_the_store(monkeypatch, make, hot, cap, is_kept):
     monkeypatch.setattr(indexes, "memory_limit", lambda: cap * MIB)
     placed = Placed(1, 1, MIB, 0, hot=hot)
     assert indexes.is_lookup_table(make(customers(20_000)), placed) == is_kept
+
+
+def test_partitions_that_many_tasks_take_in_turn_need_no_new_processes():
+    def part(_):
+        return customers(40_000).sort_index()
+
+    def select(table):
+        was_hashed = table.index._engine.is_mapping_populated
+        assert len(table.loc[7:70]) == 10
+        return os.getpid(), was_hashed
+
+    parts = [dask.delayed(part)(each) for each in range(20)]
+    windows = [dask.delayed(list)([dask.delayed(select)(e) for e in parts]) for _ in range(60)]
+    with Rig(1, slots=2, cap=768 * MIB) as rig:
+        pids, were_hashed = np.concatenate(dask.compute(*windows, scheduler=rig.client)).T
+    assert len(set(pids)) <= 4 and were_hashed.any()

@@ -38,6 +38,7 @@ class Placed(Record):
     is_changed: bool = False  # by most tasks, so keep what is needed to undo that
     imports: tuple[str, ...] = ()  # for its holder to make, as each fork has had to
     defer: bool = False  # if it has many objects, leave it to a process that can be forked
+    is_one_of_many: bool = False  # as in Input, unless a task has hashed its labels
     is_section: bool = False  # `on_disk`, where `checksum` is not that of its bytes
 
 

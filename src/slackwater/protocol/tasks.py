@@ -18,6 +18,7 @@ class Input(Record):
     single: bool = False  # one of a kind, and held or taken by several: likely to be used again
     stays: bool = False  # see Done.stays
     is_section: bool = False  # an exchange's output, which is gathered from its blocks
+    is_one_of_many: bool = False  # hot results of its group, which are likely partitions
 
 
 class Run(Message):

@@ -109,7 +109,7 @@ class Tasks:
                 if (task := slot.task) and not self._slots.loaded(slot, task, message):
                     self.endings.restart(task, Reason.MOVED, has_run=False)
             case Costly():
-                self._slots.sharing.partitions.note_costly(message)
+                self._slots.sharing.note_costly(message)
             case Stale():
                 self._slots.sharing.went_stale(slot, message)
                 self.endings.stop(slot, Reason.MOVED)

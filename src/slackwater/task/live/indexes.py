@@ -25,8 +25,9 @@ def is_lookup_table(value: Any, placed: Placed) -> bool:
     """Whether tasks are likely to look labels up in it, and it fits with its hash tables.
 
     A sorted index is as likely to be sliced, so it counts only if many tasks take the value.
+    One of many such values is as likely a partition, so it counts only once a task has shown that.
     """
-    if (pandas := sys.modules.get("pandas")) is None:
+    if placed.is_one_of_many or (pandas := sys.modules.get("pandas")) is None:
         return False
     indexes = [
         index

@@ -20,6 +20,7 @@ MOST_UNRESERVED = 80 * KIB  # of a worker's memory, for each task in its queue
 MOST_INLINE_BYTES = 16 * MIB  # of tiny inputs that travel with one task
 INLINE_BOOKKEEPING, STORED_BOOKKEEPING = 400, 1024  # bytes of heap for each input
 FEW_SIBLINGS = 2  # a model and its successor, say
+MANY_SIBLINGS = 16  # more hot values than a task process keeps
 SEVERAL_USES = 4
 LEAST_FORECAST = 64 * KIB
 # Tasks that take those results will need room too: this much in each slot, up to a share of all.
@@ -51,7 +52,8 @@ def run_of(
             bulk += INLINE_BOOKKEEPING
         else:
             kinds = _is_single(dep), dep.stays, bool(dep.task.sections)
-            inputs.append(Input(key, size, checksum, dep.hot, None, *kinds))
+            is_one_of_many = dep.hot and dep.group.live > MANY_SIBLINGS and not kinds[0]
+            inputs.append(Input(key, size, checksum, dep.hot, None, *kinds, is_one_of_many))
             bulk += STORED_BOOKKEEPING
     payload, group, options = task.payload, task.group, task.options
     bulk += COPIES * (carried + len(payload))

@@ -168,6 +168,7 @@ class Value:
     loads: int = 0
     is_reused: bool = False
     is_cheap: bool = False  # to load, as arrays are, so it is not kept
+    is_one_of_many: bool = False  # as in Input
     is_apart: bool = False  # each process keeps its own
     is_partition: bool = False  # see partitions.py
     changes: int = 0  # forks that have ended because their tasks changed it

@@ -10,7 +10,6 @@ becomes one, since nothing shows what its modules' globals mean.
 from __future__ import annotations
 
 from collections import OrderedDict
-from collections.abc import Container
 
 from slackwater.config.limits import MIB
 from slackwater.core.worker.files import Code, Files
@@ -22,7 +21,7 @@ from slackwater.core.worker.processes.tree import Tree
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.store import Store
 from slackwater.protocol.base import session_of
-from slackwater.protocol.live import COSTLY_BYTES, LARGE_VALUE, MOST_UNDONE, Loaded, Stale
+from slackwater.protocol.live import COSTLY_BYTES, LARGE_VALUE, MOST_UNDONE, Costly, Loaded, Stale
 from slackwater.protocol.slots import Placed
 from slackwater.protocol.tasks import Input
 
@@ -36,13 +35,16 @@ MOST_RENEWALS = 2
 LEAST_SAVED = 128 * MIB  # by sharing, or a sixteenth of memory; new forks lose what tasks cached
 
 
-def _mark_kept(task: Task, inputs: list[Placed], values: Container[int]) -> None:
-    """Those keys are kept, and so are modest inputs that are hot or single."""
+def _mark_kept(task: Task, inputs: list[Placed], values: list[Value]) -> None:
+    """Those values are kept, and so are modest inputs that are hot or single."""
+    by_key = {each.key: each for each in values}
     for each, placed in zip(task.run.inputs, inputs, strict=False):
         if each.hot or each.single:
             is_modest = COSTLY_BYTES <= each.size < LARGE_VALUE and not task.from_disk
-            placed.keep = is_modest or each.key in values
-        elif each.key in values:
+            placed.keep = is_modest or each.key in by_key
+            placed.is_partition = each.key in by_key and by_key[each.key].is_partition
+            placed.is_one_of_many = each.is_one_of_many and not placed.is_partition
+        elif each.key in by_key:
             placed.keep = placed.is_partition = True
 
 
@@ -135,8 +137,19 @@ class Sharing:
 
     def mark(self, task: Task, inputs: list[Placed]) -> None:
         """Says which of a task's inputs are to be kept, whichever process takes it."""
-        values = {each.key for each in self.values_of(task)} if task.reused else ()
-        _mark_kept(task, inputs, values)
+        _mark_kept(task, inputs, self.values_of(task) if task.reused else [])
+
+    def note_costly(self, said: Costly) -> None:
+        """A hot frame that seemed cheap is kept as a partition once a task has hashed its labels.
+
+        With a holder for each of many, tasks that take them in turn would each need a new process.
+        """
+        self.partitions.note_costly(said)
+        for value in self._known.values() if said.is_index else ():
+            if value.key == said.key and value.is_one_of_many and not value.is_partition:
+                value.is_partition = value.is_apart = True
+                value.is_cheap, value.uses = False, 0
+                self._all_cheap.clear()
 
     def strike_cheap(self, task: Task) -> None:
         """From its `reused`. Most often they are the same tables as its siblings'."""
@@ -236,9 +249,10 @@ class Sharing:
                 value.is_partition = value.is_apart = value.is_reused = not (
                     each.hot or each.single
                 )
-            elif value.is_partition and (each.hot or each.single):
+            elif value.is_partition and (each.hot or each.single) and not each.is_one_of_many:
                 value.is_partition = value.is_apart = value.is_cheap = False
             self._known.move_to_end(name)
+            value.is_one_of_many = each.is_one_of_many
             value.is_reused |= each.hot or value.uses > 1 or self._store.uses.get(each.key, 0) > 1
             found[each.key] = value
         while len(self._known) > max(MOST_REMEMBERED, len(found)):
