@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from faults import behaviour, jobs, lake, outside, saved, tables, together, webs
+from faults import behaviour, jobs, lake, outgrown, outside, saved, tables, together, webs
 from faults.jobs import Kind
 
 HEAVY: list[Kind] = [jobs.nightly, jobs.nightly, jobs.nightly, jobs.storm]
@@ -26,7 +26,7 @@ _OUTSIDE: list[Kind] = [outside.exported, outside.appended, outside.snapshot]
 # These need a folder that clients and workers share.
 NEED_FOLDER = (
     *(behaviour.written, behaviour.fired, together.locked, together.serialised),
-    *(lake.round_trip, *_OUTSIDE),
+    *(lake.round_trip, outgrown.one_large_partition, *_OUTSIDE),
 )
 
 MIXES: dict[str, list[list[Kind]]] = {
@@ -42,6 +42,7 @@ MIXES: dict[str, list[list[Kind]]] = {
         [lake.lookups, lake.unordered_lookups],
         [lake.unordered_lookups, jobs.nightly],
     ],
+    "outgrown": [[outgrown.one_large_partition], [outgrown.paged], LIGHT],
     "shuffles": [[tables.chained_rechunks], [*_MOVES, tables.sort], LIGHT],
     "together": [[*TOGETHER, jobs.nightly, jobs.nightly], TOGETHER, TOGETHER + HABITS],
     "kept": [[saved.use_original], [jobs.scattered, jobs.seen_fit, jobs.nightly], HABITS],

@@ -14,7 +14,7 @@ CLIENTS = ("c0", "c1", "c2")
 # The seconds in which faults begin, for each kind of work: enough for several of its jobs.
 FAULT_SECONDS = {
     **dict.fromkeys(("graphs", "oversized", "large"), 6),
-    **dict.fromkeys(("tables", "crowded", "lake"), 15),
+    **dict.fromkeys(("tables", "crowded", "lake", "outgrown"), 15),
     **dict.fromkeys(("together", "outside"), 10),
     "kept": 6,
     "webs": 8,
@@ -32,7 +32,9 @@ FIRST_WEB_SEED = 7_000_000  # from here on, most jobs are random graphs with man
 FIRST_SICK_SEED = 8_000_000  # from here on, machines are slow, and nothing else goes wrong
 FIRST_OUTSIDE_SEED = 9_000_000  # from here on, jobs clear folders, write files and append rows
 FIRST_SPOT_SEED = 10_000_000  # from here on, machine after machine vanishes during exchanges
-FIRST_LAKE_SEED = 11_000_000  # from here on, jobs use files, lookup tables and large tasks
+FIRST_LAKE_SEED = 11_000_000  # from here on, jobs use Parquet files and lookup tables
+FIRST_OUTGROWN_SEED = 12_000_000  # from here on, tasks need more memory than any worker has
+OUTGROWN_CAP = 384 * MIB
 SPOT_NODES = 6
 LARGE_CAPS = (1024, 1280, 1536)
 
@@ -246,7 +248,7 @@ def _work(seed: int, profile: str) -> str:
     if profile == "spot":
         return "shuffles"
     if seed >= FIRST_LAKE_SEED:
-        return "lake"
+        return "outgrown" if seed >= FIRST_OUTGROWN_SEED else "lake"
     if seed >= FIRST_OUTSIDE_SEED:
         return "outside"
     if seed >= FIRST_SICK_SEED:
@@ -310,6 +312,8 @@ def _nodes(random: Random, profile: str, work: str) -> list[NodePlan]:
         return [_large_node(random, index, work) for index in range(3)]
     if profile == "spot":
         return [NodePlan(f"w{at}", f"127.0.0.{2 + at}", 320 * MIB) for at in range(SPOT_NODES)]
+    if work == "outgrown":
+        return [NodePlan(f"w{at}", f"127.0.0.{2 + at}", OUTGROWN_CAP) for at in range(3)]
     count, machines = random.randint(3, 5), random.randint(2, 3)
     nodes = []
     for index in range(count):
