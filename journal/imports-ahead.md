@@ -18,6 +18,8 @@ libraries, and kept its own copy of 100 MiB.
 | **When a connected client imports a collection, or builds a frame** | |
 
 Only a worker that has run nothing heeds it, and only if sharing the libraries pays by the usual rule.
+That rule never shares on a worker of one slot. On 256 such machines, imports then took 13% of each
+one's CPU, since a second process for reading needed a template after all. So one slot counts as two.
 Its first tasks wait for the import, which they would otherwise each repeat.
 
 A plugin or `client.run` may install a library, or set a variable that one reads on import. If either

@@ -317,10 +317,11 @@ def test_the_diagram_shows_the_table_of_states():
 FRAMES = Expected(["numpy", "pandas", "dask.dataframe"])
 
 
-def test_a_new_worker_imports_what_is_expected_once_and_its_tasks_wait_for_that():
-    node = Forking(4)
+@pytest.mark.parametrize("slots", [1, 4])
+def test_a_new_worker_imports_what_is_expected_once_and_its_tasks_wait_for_that(slots):
+    node = Forking(slots)
     node.tell(FRAMES)
-    processes = [node.start() for _ in range(4)]
+    processes = [node.start() for _ in range(slots)]
     assert node.imports == 1
     assert {each.origin for each in processes} == {node.slots.setup.template} != {None}
 

@@ -325,10 +325,10 @@ class Line:
         """A client's tasks will import these. Only a worker that has run nothing heeds that."""
         is_used = any(each.task or each.is_used for each in self._tree.leaves)
         if self.is_early or not (is_used or self.base or self.template or self.plugins):
-            self.note_import(*modules)
+            self.note_import(*modules, least_spared=1)  # as even one slot then starts sooner
             self.is_early = bool(self._shared)
 
-    def note_import(self, *modules: str) -> None:
+    def note_import(self, *modules: str, least_spared: int = 0) -> None:
         """By a task. The libraries are shared once the slots' copies would be large, or
         slow to make in processes that have yet to run anything."""
         self._wanted |= dict.fromkeys(modules)
@@ -336,7 +336,8 @@ class Line:
             sum(map(LIBRARIES.__getitem__, self._wanted)),
             self._common.store.ledger.usable,
         )
-        spared = self._common.identity.slots - 1  # copies; but for a moment there is one more
+        # Copies; but for a moment there is one more.
+        spared = max(self._common.identity.slots - 1, least_spared)
         unused = any(not (each.task or each.is_used) for each in self._tree.leaves)
         pays = size * spared > usable // WORTH_SHARING or (unused and size >= SLOW_IMPORTS)
         if size < usable * min(spared / 8, 1 / 3) and pays:
