@@ -60,4 +60,5 @@ took 12.0 s once before, and 7.3, 9.9 and 10.9 s after. Dask took 9.9. Each proc
 ## What gains nothing
 
 A user's own function keeps its slot while it waits, as in `benchmarks.compare slow-storage` (7.0 s
-against Dask's 8.6). So do writers, Arrow's own S3 client and mounted file systems.
+against Dask's 8.6). So do Arrow's own S3 client and mounted file systems.
+[Writers came later](object-storage.md#ahead-and-behind).

@@ -31,9 +31,22 @@ def with_a_reader(first_took=0.1, size=20, once=False, **next_task):
     return node
 
 
-def test_it_goes_on_once_the_slot_is_free_and_before_any_queued_task():
+def test_the_next_reader_begins_first_so_that_it_waits_while_this_one_computes():
+    node = with_a_reader()
+    node.run(4), node.run(5)
+    node.says(0, Back())
+    node.finishes(index_of(node, 3))
+    assert not went_on(node) and node.running == [2, 4]
+    node.says(index_of(node, 4), Away())
+    assert went_on(node) and node.running == [2, 4]
+
+
+def test_it_goes_on_once_the_slot_is_free_and_before_any_queued_task_that_reads_late():
     node = with_a_reader()
     assert node.running == [2, 3] and node.health.lent == 1
+    node.wait(0.1)
+    node.says(index_of(node, 3), Away(), Back())
+    node.orders.clear()
     node.run(4)
     node.says(0, Back())
     assert not went_on(node)

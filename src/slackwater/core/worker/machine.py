@@ -342,10 +342,12 @@ class WorkerMachine:
             pausing.update(self.admission.blocked)
         self._seceding.advance()
         if self._tasks.lending.is_on or self.health.lent:
-            self._lend()
+            self._lend(may_put_off=True)
         if [slot for slot in self.slots.all if slot.leak > MIB or slot.is_spent]:
             self._retire_processes()
         self.admission.advance(self._queue_depth)
+        if self._tasks.lending.has_put_off:
+            self._lend(may_put_off=False)
         if self._acquiring.pending:
             self._acquiring.advance(self.admission.blocked)
         depth = pausing.queue_depth
@@ -364,9 +366,10 @@ class WorkerMachine:
     def _queue_depth(self) -> int | None:
         return 0 if self._tasks.reports.are_too_many else self._pausing.queue_depth
 
-    def _lend(self) -> None:
+    def _lend(self, may_put_off: bool) -> None:
         lending, admission = self._tasks.lending, self.admission
-        lending.advance(admission.blocked or admission.holding_back or bool(self.health.paused))
+        is_short = admission.blocked or admission.holding_back or bool(self.health.paused)
+        lending.advance(is_short, may_put_off)
         if self.health.lent != lending.most:
             self.health.lent = lending.most
             self._report_health()
