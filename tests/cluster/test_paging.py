@@ -1,6 +1,7 @@
 """A task that outgrows every worker is paged: it runs once, is right, and keeps to the cap."""
 
 import operator
+import os
 import socket
 import struct
 import subprocess
@@ -62,10 +63,21 @@ def test_a_task_that_has_written_runs_once_and_the_report_has_its_cost(rig, tmp_
     assert "page" in [each["action"] for each in explanation["decisions"]]
 
 
-def test_a_result_and_an_input_of_twice_the_cap(rig):
-    made = rig.on("0", noise, 2 * CAP, 2)
-    assert rig.client.submit(zlib.crc32, made).result(120) == zlib.crc32(noise(2 * CAP, 2))
-    assert np.array_equal(made.result(120), noise(2 * CAP, 2))
+def test_results_that_pass_the_cap_are_taken_on_any_worker(rig):
+    made, expected = rig.on("0", noise, 3 * CAP // 2 + 8, 2), noise(3 * CAP // 2 + 8, 2)
+    checks = [rig.on(name, zlib.crc32, made) for name in "01"]
+    assert [each.result(120) for each in checks] == [zlib.crc32(expected)] * 2
+    assert np.array_equal(made.result(120), expected)
+
+
+def test_a_task_on_such_an_input_runs_again_after_a_crash(rig, tmp_path):
+    def crash_once(block):
+        if not (tmp_path / "crashed").exists():
+            (tmp_path / "crashed").touch()
+            os._exit(1)
+        return len(block)
+
+    assert rig.on("0", crash_once, rig.on("0", noise, CAP, 7)).result(120) == CAP // 8
 
 
 def test_inputs_from_another_worker_that_are_too_large_together(rig):

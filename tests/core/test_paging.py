@@ -109,6 +109,15 @@ def test_sweeps_on_a_slow_disk_go_on_unless_they_use_little_of_what_they_read(wo
     assert bool(node.take(Erred)) == fails
 
 
+@pytest.mark.parametrize(("work_each", "fails"), [(4e-4, False), (7e-5, True)])
+def test_a_hundred_sweeps_go_on_only_if_it_computes_for_a_twentieth_of_them(work_each, fails):
+    node = Pages()
+    node.run(1), node.outgrows()
+    while node.running and node.paged.read < 400 * GIB:
+        node.pages_in(1000, 2e-3, work_each, streams=3)
+    assert bool(node.take(Erred)) == fails
+
+
 @pytest.mark.parametrize("worked", [0, 600])
 def test_a_task_that_thrashes_fails_soon_unless_much_work_would_be_lost(worked):
     node = Pages()

@@ -194,7 +194,7 @@ class Admission:
         return False
 
     def _start_from_disk(self, task: Task, slot: Process) -> bool:
-        """Inputs that other workers have pass through memory, a few at a time. Sections don't."""
+        """Modest inputs that other workers have pass through memory, a few at a time."""
         store, waiting, absent = self._store, False, []
         for each in task.stored:
             copy = store.copies.get(each.key)
@@ -210,9 +210,11 @@ class Admission:
             if not store.put_on_disk(copy):
                 self._endings.refuse(task)
                 return True
-            waiting |= bool(copy.busy) or copy.packed >= 0
+            is_doubted = Reason.CRASHED in task.reasons and (store.doubted or copy in store.loans)
+            waiting |= bool(copy.busy) or copy.packed >= 0 or bool(is_doubted)
         for each in absent:
-            if each.is_section and store.disk.takes_pages:
+            is_large = each.size > self._ledger.usable // 2
+            if (each.is_section or is_large) and store.disk.takes_pages:
                 if (lacking := GATHER_WINDOW + PAGE - self._ledger.available) > 0:
                     return self._make_room(task, slot, lacking)
                 if not store.bring_to_disk(each):

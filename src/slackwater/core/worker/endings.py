@@ -104,12 +104,15 @@ class Endings:
         elif event.was_refused:
             self.end(task, self.too_large("asked for one huge block of memory"))
         else:
-            # An input may be damaged. An ordinary load reports that. A section is gathered anew.
-            copies = filter(None, (self._store.copies.get(each.key) for each in task.stored))
-            gathered = [each for each in copies if each.window]
-            for each in gathered:
-                self._store.delete(each)
-            task.from_disk = bool(gathered)
+            # An input may be damaged. An ordinary load or a check reports that.
+            copies = list(filter(None, (self._store.copies.get(each.key) for each in task.stored)))
+            must_stay = sum(each.size for each in copies) > self._ledger.usable * 7 // 8
+            task.from_disk &= must_stay or any(each.window for each in copies)
+            for each in copies if task.from_disk else ():
+                if each.window:
+                    self._store.delete(each)
+                else:
+                    self._store.doubted.append(each)
             times = task.reasons.count(Reason.CRASHED) + 1
             text = f"ended its process {f'{times} times, last ' if times > 1 else ''}with {how}"
             self.restart(task, Reason.CRASHED, last_words=text)
@@ -237,10 +240,9 @@ class Endings:
     def read_from_disk(self, task: Task) -> bool:
         """Has a task load its inputs straight from the disk, and be paged, if that can be done."""
         store, disk = self._store, self._store.disk
-        for each in task.stored:
-            copy = store.copies.get(each.key)
-            if not (copy or each.is_section) and each.size > self._ledger.for_one_task * 7 // 8:
-                return False
+        if any(each.key == store.too_large_to_fetch for each in task.stored):
+            store.too_large_to_fetch = 0
+            return False
         if not disk.takes_pages or disk.room < sum(each.size for each in task.stored):
             return False
         task.from_disk, task.stepwise, task.fits_card, task.reused = True, False, False, []

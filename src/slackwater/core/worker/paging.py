@@ -32,6 +32,7 @@ STEADY_SECONDS = 15.0  # for which its streams, once known, are taken to stay th
 # Seconds of computing for each fault, below which it is idle. Adding up 2 MiB takes 100 µs.
 LEAST_COARSE_WORK, LEAST_FINE_WORK = 60e-6, 15e-6
 MOST_IDLE_SWEEPS = 20
+MOST_SLOW_SWEEPS, MOST_SLOWDOWN = 100, 10
 THRASHING_SECONDS = 20.0  # with faults of either size. It then fails, once that is half of its time
 
 _THRASHES = "it uses that memory in no order, and did next to nothing but wait for the disk"
@@ -151,6 +152,8 @@ class Paging:
             pager.thrashed = 0.0
         sweeps = (paged.read - pager.useful.read) // pager.size
         wasted = max(pager.thrashed, now - pager.useful_at if sweeps >= MOST_IDLE_SWEEPS else 0)
+        if is_alone and paged.read > MOST_SLOW_SWEEPS * pager.size:
+            wasted = max(wasted, now - pager.began - MOST_SLOWDOWN * paged.worked)
         return wasted >= max(THRASHING_SECONDS, (now - slot.started) / 2)
 
     def _judge(self, slot: Process, pager: Pager, last: Paged, paged: Paged) -> None:

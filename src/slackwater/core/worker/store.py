@@ -8,6 +8,7 @@ from slackwater.core.worker.effects import GATHER_WINDOW, Busy, Copy, Fetch, Fil
 from slackwater.core.worker.extents import MOST_PACKED
 from slackwater.core.worker.spilling import LEAST_COMING, Spilling
 from slackwater.protocol import workers as link
+from slackwater.protocol.store import IN_STORE
 from slackwater.protocol.tasks import Input
 
 HEAP_SHARE = 16  # the heap can't be spilled, so past this fraction of the cap it takes no results
@@ -116,7 +117,7 @@ class Store(Spilling):
         return copy
 
     def bring_to_disk(self, wanted: Input) -> bool:
-        """Starts gathering an exchange's output there. The caller has checked that the window fits.
+        """Starts gathering or fetching an input there. The caller has checked that the window fits.
 
         False if the disk won't take it.
         """
@@ -148,14 +149,17 @@ class Store(Spilling):
             copy = next((e for e in self.displaced[source.key] if e.busy is Busy.LOCATING), copy)
         if copy is None or not (copy.busy is Busy.LOCATING or copy.source):
             return
-        if source.address is None or copy.window:
+        is_stored = bool(copy.window and source.address and source.address.startswith(IN_STORE))
+        if is_stored:  # from which it can be read only into memory
+            self.too_large_to_fetch = copy.key
+        if source.address is None or is_stored:
             if copy.busy is Busy.FETCHING:
                 self.effects.append(Fetch(copy, None))
             self.delete(copy)
         else:
             copy.busy, copy.assembled = Busy.FETCHING, False
             self.is_exchanging &= copy.size < LEAST_COMING
-            copy.source = source if source.turn or copy.source else None
+            copy.source = source if (source.turn or copy.source) and not copy.window else None
             self.effects.append(Fetch(copy, source.address))
 
     def lagging(self, copy: Copy, silent: bool) -> None:
@@ -176,6 +180,10 @@ class Store(Spilling):
         if current and intact:
             self.fetching -= 1
             copy.busy, copy.ready, copy.source = Busy.NO, not copy.window, None
+            if copy.window and not copy.assembled:  # it is now like any that has been spilled
+                self.ledger.charge(-copy.window)
+                copy.window, self._moved[copy.key] = 0, None
+                self.is_on_disk(copy)
             if copy.assembled:
                 self.rest(copy)
             elif copy.displaced_from:
@@ -244,7 +252,8 @@ class Store(Spilling):
         """Only a follower is lent a copy that is on its way. That has no number, so can't count."""
         copy = self.find(key, checksum)
         if follows and (coming := self.copies.get(key)) and coming.busy >= Busy.LOCATING:
-            copy = coming if coming.checksum == checksum and not coming.assembled else None
+            is_in_memory = not (coming.assembled or coming.window)
+            copy = coming if coming.checksum == checksum and is_in_memory else None
         if copy is not None:
             self.eviction.discard(copy)
             self.pin(copy)

@@ -58,6 +58,9 @@ class Vouching:
 
     def advance(self) -> None:
         store = self._store
+        while store.doubted:
+            if store.has(copy := store.doubted.pop()):
+                self.doubt(copy)
         idle = store.connected and not (self._checking or store.leaving or store.reading)
         size = 0
         while self.unchecked and idle and size < IDLE_CHECK_BYTES:

@@ -1,4 +1,4 @@
-"""Writes an exchange's output to the spill file as it arrives, if memory could not hold it."""
+"""Writes a result to the spill file as it arrives or is gathered, if memory could not hold it."""
 
 from __future__ import annotations
 
@@ -12,6 +12,9 @@ from slackwater.config.limits import PAGE
 from slackwater.core.worker.effects import GATHER_WINDOW, Copy
 from slackwater.core.worker.extents import whole_pages
 from slackwater.exchange.blocks import FRAME
+from slackwater.net.blobs import is_coming
+from slackwater.net.channel import Channel
+from slackwater.protocol.base import as_checksum
 from slackwater.runtime.worker.spill.file import SpillFile, new_buffer
 
 Mark = tuple[int, bytes]  # where a buffer goes in the copy, and what it has so far
@@ -46,6 +49,21 @@ class Appending:
         while data:
             space = await self.space(len(data))
             space[:], data = data[: len(space)], data[len(space) :]
+
+    async def receive(self, channel: Channel) -> bool:
+        """The whole copy, as the answer to a Get. False unless it is written and intact."""
+        left, digest = self._copy.size, xxh3_64()
+        if not await is_coming(channel, left):
+            return False
+        try:
+            while left:
+                await channel.receive_into(space := await self.space(left))
+                digest.update(space)
+                left -= len(space)
+            await self._write()
+        finally:
+            await self.settle()
+        return not self.error and as_checksum(digest.intdigest()) == self._copy.checksum
 
     async def finish(self) -> None:
         await self._write()

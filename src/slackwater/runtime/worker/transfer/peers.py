@@ -27,6 +27,7 @@ from slackwater.protocol.truces import Fence, Fenced, Plea, Truce
 from slackwater.runtime.worker.arena import Arena
 from slackwater.runtime.worker.rates import Rate
 from slackwater.runtime.worker.spill.file import Damaged, SpillFile, Unreadable
+from slackwater.runtime.worker.transfer.appending import Appending
 from slackwater.runtime.worker.transfer.broadcast import (
     Arrival,
     pass_on,
@@ -264,6 +265,7 @@ class Peers:
         """Takes each copy off the batch as it reports it."""
         size = sum(copy.size for copy in batch)
         is_large = max(copy.size for copy in batch) >= LEAST_PACKED
+        is_large &= not any(copy.window for copy in batch)
         worth = self._worth(channel) if address and is_large else 0.0
         channel.send(Get([(copy.true_key, copy.checksum) for copy in batch], worth))
 
@@ -272,6 +274,12 @@ class Peers:
             self._rates[channel.encrypted].add(size, seconds / sharing)
 
         for copy in list(batch):
+            if copy.window:
+                file = Appending(self._spill, copy)
+                intact = await file.receive(channel)
+                self._report(Received(batch.popleft(), address, intact, file.error))
+                self._step()
+                continue
             view = self._arena.view(copy.offset, copy.size)
             if worth:
                 began, arrival = time.monotonic(), Arrival(copy, view)

@@ -1,0 +1,92 @@
+# Paging a task's own memory
+
+Of 38 jobs from public reports, 15 ended in `TaskMemoryError`, as one task outgrew its worker. Dataframe
+work can often be cut into batches. A user's own function can't, and one that has written a file can't
+even be started again elsewhere. So the last resort had to begin while the task runs, need no privileges,
+and keep the cap, with the cached pages of its file counted.
+
+Figures are single runs on four cores of a shared virtual machine, with Linux 7.3 and ext4, at a load of
+30 to 80 on its 32 cores, unless they say otherwise.
+
+## Options
+
+The commit "Compare three ways to bring paged memory back" reads 512 MiB in order, three times, with no
+capabilities. It also passes a paged-out buffer to `write`.
+
+| Way | MiB/s | The system call | Also |
+|---|---|---|---|
+| `userfaultfd` | 330 to 382 | `EFAULT`: the kernel's own faults need a privilege | Docker forbids it |
+| Page protection, and a handler of `SIGSEGV` | 433 to 893 | `EFAULT` | Its bound is exact |
+| **A mapped file, 2 MiB a fault** | 519 to 942 | Works | Its bound needs watching |
+| The same, 4 KiB a fault | 4 to 6, and 48 on idle cores | Works | |
+
+Page protection would need a wrapper for every call that takes a pointer, and could never page Python's
+objects, since a path or a lock may be in any of them. With a mapped file the kernel keeps the bytes right,
+and a mistake of ours costs only cached pages. So that was chosen.
+
+An earlier prototype put new blocks of 1 MiB or more in a mapped file, and passed its bound by up to
+2.4 times. It left the kernel's read-ahead on, which is 8 MiB there and causes no fault. With `MADV_RANDOM` and
+`MADV_HUGEPAGE` together, 256 MiB came in 129 faults and not a page more.
+
+## The design
+
+- **Move what exists, and wrap no allocator.** When the window is full, every private page that has been
+  written is put in the file with direct I/O, and the file is mapped over it. So the switch needs no
+  restart, it covers jemalloc and Python's arenas alike, and a first touch stays as quick as ever.
+- **Hold the other threads still meanwhile.** [An earlier try](bugs/growing-task-repeats-side-effects.md)
+  gave wrong answers because a task can block signals. It can't block glibc's signal 33, which the gate
+  has since taken for its count of faults.
+- **Drop everything each time.** No page's age is kept. What is hot comes back in a few large faults.
+  An order of eviction was not built: none helps repeated passes, and none saves random access.
+- **No table.** An address has a fixed offset in a sparse file, and `/proc/self/maps` says what is there.
+  Freed memory is a gap, which is punched out before it is written.
+- **A fork freezes the file.** Both sides map it privately, and write what they change to new files.
+
+Three things differ for a file's map, and are wrapped: `mremap` would grow into a neighbour's offsets,
+`MADV_DONTNEED` would not give zeros, and one long `read` or `write` would outrun the ticks.
+
+## Wrong guesses
+
+| We believed | What happened |
+|---|---|
+| Major faults times 2 MiB bound what is cached | The worker reached 1,192 MiB of 512. A fault that a tick interrupts is finished as a minor one. Now the most of three cheap figures only triggers a count by `mincore` |
+| Signal 33 could nest | Ten were queued during one long call, and overflowed the alternate stack |
+| The guard need never stop a paged task, only kill it | A raw `read` reached 378 MiB of 256, and a file in memory 261. It now stops it as any other, and lets it go on once it is seen to have stopped |
+| Writing a piece out costs no memory | Direct I/O copies pages that a fork shares. Three processes took 50 MiB so, and were killed |
+| A fork's cached pages end with it | Those of a frozen file stay: 321 MiB of 320. A relative now counts them |
+| Ticks by the clock harm no sleeper | A socket's timeout never ran out. A thread that sleeps goes back to ticks of CPU time |
+| Every `io_uring` is a danger | Each task with a client has one, from uvloop |
+
+## Telling thrashing from work
+
+A walk down columns has a place in each row. Huge pages for all rows don't fit, and single pages are slow.
+The kernel offers no size between, so a thread reads each page's neighbours. At three times a cap of 384 MiB:
+
+| | With ample memory | Single pages | A span guessed from 256 KiB down | A span from the streams seen with single pages |
+|---|---|---|---|---|
+| `np.quantile` along rows | 4 s | 96 s | No end in 137 s | 48 s, at twice the load |
+
+The guess failed because spans as wide as a row joined 3,072 streams into 25, which then seemed to have room.
+
+CPU time alone is a poor sign. Adding up 2 MiB takes 100 µs, and a tick's own cost is a third of that. So
+little work only starts a trial of single pages, and a task fails only if those show no streams. Sweeps
+that use a few bytes of each page look like streams, so their number is bounded too. A polars `group_by` of 1,000
+keys over 480 MB sweeps once for each key, at 3% of a core, and takes minutes to reach that bound.
+
+## Another worker first
+
+The worker decides, from the most that any other could give, which comes with each task. So a cluster of
+like workers loses no run. Siblings are not placed differently: a small worker hands each back unbegun,
+which costs a round trip and left placement alone. With five workers of 256 MiB and one of 2 GiB, 90 tasks
+that log and then take 600 MiB all finish, where nearly all failed.
+
+## What it costs
+
+`benchmarks/paging.py` times thirteen kinds of task with ample memory, and then paged.
+
+## What is left
+
+- Writing out and computing do not overlap, and nor do reading and computing.
+- A walk down columns waits for one fault in each span of each row, and a task's children get no spans.
+- A single block that is larger than the machine's memory is refused by the kernel's overcommit rule.
+- Only ext4 and Linux 7.3 were tried. No test has a real GPU.
