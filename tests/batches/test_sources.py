@@ -70,6 +70,12 @@ def test_text_that_is_short_in_its_dictionary_is_read_in_batches(monkeypatch, tm
     assert check(monkeypatch, random.Random(0), lengths.sum, 500_000)["_Parquet"]
 
 
+def test_a_file_that_fits_is_cut_before_it_is_split_into_words(monkeypatch, tmp_path):
+    rows(pick := random.Random(0), 500).to_parquet(tmp_path / "0.parquet")
+    ended = check(monkeypatch, pick, lambda: STEPS["words"](dd.read_parquet(tmp_path)), 250_000)
+    assert ended["Spooled"] and not ended["_Parquet"]
+
+
 @seeds(10)
 def test_a_csv_file(monkeypatch, tmp_path, seed):
     pick = random.Random(seed)

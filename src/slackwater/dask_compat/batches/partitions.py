@@ -189,7 +189,8 @@ class Spooled(Partition):
         self.sample: Any = None  # with no rows only if no batch has any
         self.in_rows: set[int] = set()
         self.counts: list[int] = []  # of the batches that have rows
-        self._spool = Spool()
+        self._spool, self._numbers = Spool(), list[int]()
+        self._levels: Any = None  # an index with the latest
         self._layouts: list[tuple[Any, sharing.Groups]] = []  # the distinct ones
 
     def add(self, batch: Any, shows_layout: bool = True) -> None:
@@ -198,7 +199,7 @@ class Spooled(Partition):
             self.sample = first_row(batch)
         if len(batch):
             if self._again is None:
-                self._spool.add(batch)
+                self._store(batch)
             self.size = self.size + sizes.bytes_of(batch) if self._again else self._spool.size
             self.counts.append(len(batch))
         if batch.ndim == 2 and shows_layout:
@@ -224,10 +225,26 @@ class Spooled(Partition):
     def settled(self) -> Spooled:  # type: ignore[override]
         return self
 
+    def _store(self, batch: Any) -> None:
+        """A MultiIndex's levels may be as long as the partition, so are stored only if new."""
+        index, codes = index_of(batch), None
+        if isinstance(index, pd.MultiIndex) and batch is not index:
+            if self._levels is None or not have_same_levels(index, self._levels):
+                self._levels = index[:0]
+                self._numbers.append(self._spool.add(_Levels(self._levels)))
+            batch, codes = batch.reset_index(drop=True), list(index.codes)
+        self._numbers.append(self._spool.add((batch, codes)))
+
     def _read(self) -> Iterator[Any]:
-        return (
-            filter(len, self._again()) if self._again else self._spool.read(range(len(self.counts)))
-        )
+        if self._again:
+            yield from filter(len, self._again())
+        like = None
+        for stored in self._spool.read(self._numbers):
+            if type(stored) is _Levels:
+                like = stored.index
+                continue
+            batch, codes = stored
+            yield batch if like is None else batch.set_axis(_with_codes(like, codes))
 
     @property
     def groups(self) -> sharing.Groups:
@@ -297,6 +314,15 @@ class Spooled(Partition):
         return whole.set_axis(sample.columns, axis=1).__finalize__(sample)
 
 
+@dataclass(slots=True)
+class _Levels:
+    index: Any
+
+
+def _with_codes(like: Any, codes: Any) -> Any:
+    return pd.MultiIndex(like.levels, codes, names=like.names, verify_integrity=False)
+
+
 def _as_frame(value: Any) -> Any:
     if isinstance(value, pd.Index):
         return pd.DataFrame(index=pd.RangeIndex(len(value)))
@@ -335,29 +361,27 @@ class _Labels:
 
     def __init__(self, spooled: Spooled, rows: int) -> None:
         self._like, self._is_in_order = index_of(spooled.sample), spooled.has_levels_in_order
-        self._several: list[Any] = []  # MultiIndexes
+        self._runs: list[tuple[Any, list[Any]]] = []  # a MultiIndex, and the codes in its levels
         is_flat = not isinstance(self._like, pd.MultiIndex)
         self._table = _Table(labels_in(self._like), [], set(), rows) if is_flat else None
 
     def add(self, index: Any) -> None:
         if self._table:
             self._table.add(labels_in(index))
-        else:
-            self._several.append(detached(index))
+            return
+        if not (self._runs and have_same_levels(index, self._runs[-1][0])):
+            self._runs.append((detached(index[:0]), []))
+        self._runs[-1][1].append(np.vstack(index.codes))
 
     def index(self) -> Any:
         if self._table:
             labels = self._table.frame()[0].array
             return pd.Index(labels, self._like.dtype, False, self._like.name, tupleize_cols=False)
-        first, *others = several = self._several
-        codes: Any
-        if all(have_same_levels(first, each) for each in others):
-            levels, codes = first.levels, list(np.hstack([each.codes for each in several]))
-        elif self._is_in_order:
-            labels = pd.concat(map(labels_in, several))
-            codes, levels = zip(*(each.factorize() for _, each in labels.items()), strict=True)
-        else:
-            return first.append(others)
+        first, *others = (_with_codes(like, list(np.hstack(codes))) for like, codes in self._runs)
+        if not (others and self._is_in_order):
+            return first.append(others) if others else first
+        labels = pd.concat(map(labels_in, [first, *others]))
+        codes, levels = zip(*(each.factorize() for _, each in labels.items()), strict=True)
         return pd.MultiIndex(levels, codes, names=first.names, verify_integrity=False)
 
 
@@ -383,4 +407,5 @@ def have_same_types(one: Any, other: Any) -> bool:
 
 
 def have_same_levels(one: Any, other: Any) -> bool:
-    return all(map(pd.Index.identical, one.levels, other.levels))
+    pairs = zip(one.levels, other.levels, strict=True)
+    return all(a._values is b._values or a.identical(b) for a, b in pairs)

@@ -119,7 +119,6 @@ def _spooled(parts: tuple[Any, ...], witnesses: list[Any]) -> Spooled:
         if is_spoilt:
             continue
         step = max(len(part) * sizes.batch_bytes() // sizes.bytes_of(part), 2)
-        step = max([step, *map(len, getattr(part.index, "levels", ()))])  # which each batch has
         for start in range(0, len(part), step):
             batch = _after(witnesses, part.iloc[start : start + step])
             if len(spooled) and not have_same_types(batch, spooled.sample):

@@ -13,6 +13,7 @@ from typing import Any
 
 import pandas as pd
 
+from slackwater.dask_compat.batches.buckets import too_large
 from slackwater.dask_compat.batches.partitions import (
     AgainError,
     File,
@@ -31,6 +32,8 @@ from slackwater.exchange.notes import is_spaced
 from slackwater.exchange.slices import CannotSliceError, Side
 from slackwater.task.data.outputs import NoRoomError
 from slackwater.task.worker import let_go_of_inputs, note_cut
+
+SPLIT_COPIES = 12  # of text, that its words take as Python's objects
 
 Values = dict[Any, Any]  # by their keys
 # Given a task and its inputs, of which some may be `Spooled`, it gives the task's result or a
@@ -59,6 +62,7 @@ class Pipeline:
     may_spool: bool = False  # its result, since the only user can take a `Spooled`
     is_written: bool = False  # and that user is a writer
     light: tuple[Any, ...] = ()  # the steps that only pick columns, or move labels
+    splits: Any = None  # the key of the rows that it reads, if a step makes lists of their words
 
     def __call__(self, *arguments: Any) -> Any:
         if self.may_spool and any(isinstance(each, File | _Deferred) for each in arguments):
@@ -69,6 +73,9 @@ class Pipeline:
         values = dict(zip(self.inputs, map(taken, arguments), strict=True))
         left = dict(self.tasks)
         last = next(reversed(left))
+        if type(rows := values.get(self.splits)) in (pd.DataFrame, pd.Series):
+            values[self.splits] = rows if (cut := too_large(rows, 0, SPLIT_COPIES)) is None else cut
+        del rows
         for key in self.inputs:
             if isinstance(values[key], Source):
                 try:
@@ -244,7 +251,7 @@ class _Pass:
             if getattr(index_of(batch), "freq", None) is not None:
                 raise _UnlikeError(key)
         if isinstance(index, pd.MultiIndex):
-            first = self._levels.setdefault(key, index[:0].copy(deep=True))
+            first = self._levels.setdefault(key, index[:0])
             if not have_same_levels(index, first):
                 self._with_other_levels.add(key)
         if len(value) and not self._is_as_before(key, value):

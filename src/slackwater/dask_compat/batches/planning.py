@@ -179,6 +179,7 @@ class Pipelines:
             may_spool=last in self._renamed,
             is_written=last in self._renamed and type(self._users[last][0]) is ToParquetData,
             light=tuple((each._name, 0) for each in members if type(each) in steps.LIGHT),
+            splits=(source._name, 0) if plan.reading and any(map(steps.splits, members)) else None,
         )
         return pipeline, list(map(taken_as, keys))
 

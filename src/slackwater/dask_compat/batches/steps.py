@@ -32,6 +32,10 @@ _INTO_COLUMNS = ("split", "rsplit", "partition", "rpartition")
 _WHOLE_OPERANDS = np.ndarray, pd.Series, pd.DataFrame, pd.Index  # matched with a partition's rows
 
 
+def splits(expr: Any) -> bool:
+    return type(expr) is _accessor.FunctionMap and expr.attr in ("split", "rsplit", "findall")
+
+
 def labels_of(expr: Any) -> Labels | None:
     """None unless it works row by row."""
     kind = type(expr)
