@@ -1,5 +1,7 @@
 # Skewed joins, and lookup tables
 
+Slices have since become one source of [batches](batches.md), and their mapped files are gone.
+
 ## One key fails a join
 
 All rows with one key meet in one output. A merge held that output three times: as its gathered

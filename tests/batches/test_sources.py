@@ -182,6 +182,16 @@ def test_a_column_that_only_its_meta_calls_categorical_is_joined_whole(monkeypat
     assert not check(monkeypatch, pick, lambda: large.merge(PRICES, on="k"), 50_000)
 
 
+def test_a_key_that_is_cast_to_the_other_sides_type_loses_its_sign(monkeypatch):
+    small = pd.DataFrame({"k": [0] * 5, "j": pd.array([1] * 5, "Int32")})
+    frame = pd.DataFrame({"k": np.arange(900) // 300, "j": np.where(np.arange(900) % 2, 1, -0.0)})
+
+    def build():
+        return dd.from_pandas(small, 1).merge(dd.from_pandas(frame, 2), "right", on=["k", "j"])
+
+    assert not check(monkeypatch, random.Random(0), build, 15_000)
+
+
 @seeds(8)
 def test_an_explosion(monkeypatch, seed):
     pick = random.Random(seed)

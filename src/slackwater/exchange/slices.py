@@ -207,6 +207,7 @@ class Slicing:
         """Whether pandas may treat a slice's keys otherwise than the whole's.
 
         If rows are sorted, Arrow's -0.0 matches 0.0, and two indexes may keep either's zero.
+        A key that is cast to the other side's type loses its sign, but only if some row matches.
         Intervals get their type, and in two indexes their order, from which rows there are.
         """
 
@@ -219,7 +220,9 @@ class Slicing:
         if has_intervals and (self.has_two_indexes or self.how in ("right", "outer")):
             return True
         floats = (each for each in types if each.kind in "fc")
-        if not any(self.has_two_indexes or isinstance(each, pd.ArrowDtype) for each in floats):
+        have_one_type = all(map(same_dtype, types, types[len(others) :]))
+        is_cast = self.has_two_indexes or (self.how in ("right", "outer") and not have_one_type)
+        if not any(is_cast or isinstance(each, pd.ArrowDtype) for each in floats):
             return False
         larges = (key for each in self.slices() for key in keys(each, self.large))
         return any(_has_negative_zero(e) for e in chain(others, larges) if e.dtype.kind in "fc")

@@ -1,0 +1,111 @@
+# Partitions that are larger than a worker
+
+Of 38 jobs that were rebuilt from public reports, 15 ended with `TaskMemoryError`: a gzip file, an
+`explode`, a join with a small table, a sort by a few values, one Parquet file from many partitions.
+DuckDB finished all that it was given, with half the memory. Only a merge of two shuffled sides could
+be [sliced](skew.md). Paging finishes most such jobs, but its prototype took 2 to 14 times as long.
+
+## One mechanism
+
+A *source* gives batches, row-wise *steps* run on each, and what they leave is *spooled*. A spool knows
+the whole's types, blocks and index, so a sink can take it batch by batch, or have it whole. A sort, a
+join or an explosion is a sink of one spool and the source of the next. The sliced merge is now one
+such source, and its own loop, gathering and files were deleted.
+
+| Who decides to cut | |
+|---|---|
+| The client, from the files' sizes | It can't know the worker, nor how far text grows. Used only for arrays, whose sizes are exact |
+| The worker, once the task has run out of memory | Needs no estimate, but wastes a run, spills everything first, and can't restart a writer. Not built |
+| The task, by catching `MemoryError` | Arrow's allocator and pandas' C code don't fail cleanly. Not built |
+| **The task, from its sizes** | No message and no restart. A wrong estimate only costs time, since paging follows |
+
+| How steps join | |
+|---|---|
+| Wrap each of Dask's tasks, and pass a lazy value between them | Leaves the graph alone, but any step that is stored forces the whole. Not built |
+| **One task for each region with a single result, or with only totals** | The read stays a step of its own, so it keeps its name in reports |
+
+Jobs that fit run Dask's own tasks in a loop. 150 files of 20,000 rows on two workers, in CPU seconds
+of all processes, three runs each in turn on a busy machine:
+
+| | With pipelines | Without |
+|---|---|---|
+| Group-by | 3.8, 3.6, 3.3 | 3.5, 3.2, 3.5 |
+| Join, then group-by | 3.7, 3.2, 3.6 | 3.4, 3.2, 3.4 |
+| Sort | 5.1, 5.1, 5.5 | 5.5, 4.8, 5.2 |
+| Filter, then mean | 0.9, 0.9, 1.1 | 1.1, 1.1, 1.0 |
+
+That missed one case. When a lookup table had more rows than the partition, the table was taken for
+the large side, and was hashed again in every task. The lake night went from 15 s to 30 until the
+estimate asked the shared index first.
+
+## The types of the whole
+
+One null makes a column of integers floats, and one word makes a column of numbers text. Casting a
+batch afterwards gives the type but not the blocks, and for JSON not even the values: "007" has become
+7. So a batch is read together with *witnesses*, a few rows that force the whole's types, and pandas
+does the rest. A late witness starts the pass again, once, after the rest has been looked through.
+
+| Source | Its witnesses |
+|---|---|
+| Parquet | The first null of each integer column, and a row of each new dictionary |
+| JSON | Lines that change how the earlier witnesses are read, found by bisection |
+| A concatenation | A row of each form that its parts have |
+| CSV | None. pandas infers types anew for every 2²⁰ cells, so a witness would hide what it really does. Batches are those very chunks where they fit, and dates get the first one's format |
+
+Wrong guesses, each found by comparing with Dask:
+
+- That a Parquet frame's rows are numbered from 0. The footer's range counts if it has the table's length.
+- That pandas joins its chunks' categories in order. From 3.1 it sorts them.
+- That a sum depends only on its values. Arrow adds floats chunk by chunk.
+- That a merge's batches keep their categories. Dask casts a column if its `meta` says so.
+
+## Sorts and groups
+
+| Option | |
+|---|---|
+| Sorted runs and a merge | pandas has no merge of runs, and one in Python is slow. Not built |
+| **Deal rows into buckets, by sampled keys** | Every comparison is pandas' own. Exact for a stable sort |
+| **By one key of numbers: sort that key whole, and deal by rank** | pandas uses quicksort here, whose ties depend on every row. It takes 16 bytes a row |
+
+Groups are dealt by a hash of the whole key, totalled by Dask's function, and dealt again to restore
+their order. pandas adds pairwise if every group's rows are adjacent, and otherwise compensates. A
+bucket could be adjacent by chance, so it gets two more groups that lie apart. A merge of two large
+sides is dealt in the same way, with its rows' numbers as columns.
+
+3 million rows of 128 bytes in one process, with a cap of 256 MiB against none. Single runs, in CPU
+seconds under a profiler, before the changes below:
+
+| | Whole | Cut |
+|---|---|---|
+| gzip CSV, then a group-by | 3.0 | 3.9 |
+| Parquet, filtered and written | 1.6 | 3.5 |
+| A join that grows 40 times, filtered and written | 0.7 | 1.5 |
+| A sort | 5.3 | 6.4 |
+| A group-by of three keys | 7.9 | 15.0 |
+
+## The disk
+
+Scratch values were in mapped files, whose pages counted against no cap. Spools now bypass the page
+cache, and what must be whole is ordinary memory. An output that is over half of a worker's memory is
+gathered straight into the spill file, one holder at a time, since direct writes must be aligned and a
+request that breaks off must leave no gap.
+
+On a disk that writes 390 MB/s, trips to it cost more than the CPU. The first sort wrote its rows five
+times and read them seven, and took 31 s against 11. Rows that are on disk already are now read again
+in place of being spooled, and sorted rows go straight to the writer: three writes and five reads.
+
+Each Parquet batch made a class, whose cycle kept the batch alive until a full collection. A pass then
+grew by 350 MiB, and failed at a cap of 400. It now grows by 95.
+
+## Arrays
+
+A chunk's size is known in the client, so a large one is remade in pieces where the next step gives
+the same values from any chunks. Sums don't. Nor does a maximum, which was a surprise: it keeps its
+input's memory order, and a later sum shows that.
+
+## What stands in the way
+
+- A total of floats needs its whole column, since pandas does not show its compensation.
+- A shuffle's source, a stored result and a user's function need their whole partition, and are paged.
+- A result that is larger than the cap can't be fetched by another worker.
+- A gather to disk has one read and one write under way.
