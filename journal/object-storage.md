@@ -83,6 +83,8 @@ past 2,000 files it is worked out only if a sort needs it.
   on the lake night. With this and the last change, a quarter of that night on two such workers took
   37.2 s against 44.6, and spilled 2.1 GiB against 1.9. That is one run each, on a busy machine.
 - A wait is looked at after 3 ms, not 10. Sending a request made the first look find the process busy.
+  Zarr's codecs then seemed idle, as other threads' time shows only at each tick. So its waits take 5 ms,
+  and its writer leaves only once an upload has begun.
 - A table's files are mostly alike, so the chunks are asked for with the footer, where the last file had
   them. That saves a round trip for 2% more bytes. After a miss, the next file is not guessed at.
 

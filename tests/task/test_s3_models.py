@@ -8,12 +8,12 @@ def test_only_the_first_session_is_spared_reading_them(monkeypatch):
     monkeypatch.delenv("AWS_DATA_PATH", raising=False)
     monkeypatch.setattr(sessions, "create_loader", sessions.create_loader)  # to be put back
     kind = pytest.importorskip("aiobotocore.httpsession").AIOHTTPSession
-    monkeypatch.setattr(kind, "_build_verify_context", kind._build_verify_context)
+    monkeypatch.setattr(kind, "_build_ssl_contexts", kind._build_ssl_contexts)
     s3_models.load_for_forks.__wrapped__()
-    assert not kind(verify=False)._build_verify_context().check_hostname
-    contexts = [kind()._build_verify_context() for _ in range(2)]
-    assert contexts[0] is not contexts[1] and contexts[0].check_hostname
-    assert contexts[0].cert_store_stats() == contexts[1].cert_store_stats()
+    assert not kind(verify=False)._build_ssl_contexts(None)[0].check_hostname
+    usual, again = (kind()._build_ssl_contexts(None)[0] for _ in range(2))
+    assert usual is again and usual.check_hostname and usual.cert_store_stats()["x509_ca"]
+    assert usual not in kind()._build_ssl_contexts("http://127.0.0.1:1")
     read, load = [], loaders.JSONFileLoader.load_file
     monkeypatch.setattr(
         loaders.JSONFileLoader, "load_file", lambda it, path: read.append(path) or load(it, path)

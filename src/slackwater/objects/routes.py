@@ -9,6 +9,8 @@ from typing import Any
 from slackwater.objects import is_plain_s3
 from slackwater.system import sources
 
+being_piped: list[str] = []  # paths
+
 
 def install(s3fs: Any) -> None:
     """Changes `s3fs.core`. Zarr reads and writes whole objects, and all others use files."""
@@ -27,11 +29,15 @@ def install(s3fs: Any) -> None:
     async def pipe_file(fs: Any, path: str, data: Any, *args: Any, **kwargs: Any) -> Any:
         from slackwater.objects import uploads
 
-        if sources.is_signing and uploads.suits(fs) and not (args or kwargs):
-            size = max(uploads.PART, len(data) // uploads.PARTS_A_SIZE)
-            with suppress(FileNotFoundError):  # as when its commit's answer was lost
-                return await pipe(fs, path, data, chunksize=size)
-        return await pipe(fs, path, data, *args, **kwargs)
+        being_piped.append(path)
+        try:
+            if sources.is_signing and uploads.suits(fs) and not (args or kwargs):
+                size = max(uploads.PART, len(data) // uploads.PARTS_A_SIZE)
+                with suppress(FileNotFoundError):  # as when its commit's answer was lost
+                    return await pipe(fs, path, data, chunksize=size)
+            return await pipe(fs, path, data, *args, **kwargs)
+        finally:
+            being_piped.remove(path)
 
     @functools.wraps(fetch)
     def fetch_range(file: Any, start: int, end: int) -> Any:

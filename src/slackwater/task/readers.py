@@ -18,6 +18,7 @@ from collections.abc import Awaitable, Callable
 from types import FrameType
 from typing import Any
 
+from slackwater.objects import routes
 from slackwater.protocol.slots import Away, Back
 from slackwater.system.imports import after_import
 from slackwater.task import worker
@@ -26,6 +27,7 @@ from slackwater.task.process import file_systems
 from slackwater.task.process.stacks import current_frames
 
 LOOK_SECONDS = 0.003  # between looks at a wait
+ZARR_LOOK_SECONDS = 0.005  # its codecs' threads show their time only at each of the kernel's ticks
 MOST_BUSY = 0.25  # of a core, for a process that only waits
 _OURS = {"dask", "slackwater"}
 _READERS = {
@@ -33,7 +35,6 @@ _READERS = {
     *("read_partition", "_fragment_to_table", "_are_alike", "read_each", "open_each"),
     "_read_block",
 }
-_WRITERS = {("slackwater.objects.uploads", "__exit__"), ("dask.array.core", "load_store_chunk")}
 _LIBRARIES = {
     *("fsspec", "s3fs", "gcsfs", "adlfs", "zarr", "xarray", "pandas", "pyarrow", "numpy", "toolz"),
     *("contextlib", "functools", "threading", "concurrent", *_OURS),
@@ -48,7 +49,14 @@ _WAITS_FOR_THREADS = (
 
 class Role(enum.Enum):
     READER = enum.auto()
-    LAST_WRITER = enum.auto()  # its step ends with this call
+    FILE_WRITER = enum.auto()  # a writer's step ends with this call
+    ARRAY_WRITER = enum.auto()
+
+
+_WRITERS = {
+    ("slackwater.objects.uploads", "__exit__"): Role.FILE_WRITER,
+    ("dask.array.core", "load_store_chunk"): Role.ARRAY_WRITER,
+}
 
 
 class Readers:
@@ -64,7 +72,7 @@ class Readers:
         @functools.wraps(wait)
         def sync(loop: Any, func: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
             def start(*args: Any, **kwargs: Any) -> Any:
-                return self._watched(func(*args, **kwargs), threading.get_ident())
+                return self._watched(func(*args, **kwargs), threading.get_ident(), LOOK_SECONDS)
 
             try:
                 return wait(loop, start, *args, **kwargs)
@@ -79,7 +87,7 @@ class Readers:
         @functools.wraps(wait)
         def sync(coro: Any, *args: Any, **kwargs: Any) -> Any:
             if file_systems.are_any():  # or its store is local
-                coro = self._watched(coro, threading.get_ident())
+                coro = self._watched(coro, threading.get_ident(), ZARR_LOOK_SECONDS)
             try:
                 return wait(coro, *args, **kwargs)
             finally:
@@ -87,18 +95,18 @@ class Readers:
 
         module.sync = sync
 
-    async def _watched(self, work: Awaitable[Any], thread: int) -> Any:
+    async def _watched(self, work: Awaitable[Any], thread: int, seconds: float) -> Any:
         """On the library's loop. `thread` waits for it."""
         loop, task = sys.modules["asyncio"].get_running_loop(), worker.task
         timer: Any
 
         def look(used: float) -> None:
             nonlocal timer
-            is_idle = (now := time.process_time()) - used < MOST_BUSY * LOOK_SECONDS
+            is_idle = (now := time.process_time()) - used < MOST_BUSY * seconds
             if not is_idle or self._leave(task, thread):
-                timer = loop.call_later(LOOK_SECONDS, look, now)
+                timer = loop.call_later(seconds, look, now)
 
-        timer = loop.call_later(LOOK_SECONDS, look, time.process_time())
+        timer = loop.call_later(seconds, look, time.process_time())
         try:
             return await work
         finally:
@@ -120,10 +128,12 @@ class Readers:
                     if self._come_back not in task.at_end:
                         task.at_end.append(self._come_back)
                     self._away = task
-                elif role is Role.LAST_WRITER and task.is_in_last_step:
-                    self._link.has_left_slot = True
-                else:
+                elif role is None or not task.is_in_last_step:
                     return False
+                elif role is Role.ARRAY_WRITER and not routes.being_piped:
+                    return True  # it has yet to encode its chunk
+                else:
+                    self._link.has_left_slot = True
                 self._link.send(Away())
             return thread != main
         finally:
@@ -154,7 +164,7 @@ def role_of(frame: FrameType | None, waits_itself: bool) -> Role | None:
             return None
         if package in _OURS and frame.f_code.co_name in _READERS:
             found = Role.READER
-        elif (module, frame.f_code.co_name) in _WRITERS and not frame.f_locals.get("return_stored"):
-            found = found or Role.LAST_WRITER
+        elif role := _WRITERS.get((module, frame.f_code.co_name)):
+            found = found or (None if frame.f_locals.get("return_stored") else role)
         frame, waits_itself = frame.f_back, True
     return None

@@ -31,13 +31,11 @@ def load_for_forks() -> None:
 def _load_certificates() -> None:
     """The usual ones, which take 60 ms even if a client then has no use for TLS."""
     kind = importlib.import_module("aiobotocore.httpsession").AIOHTTPSession
-    build = kind._build_verify_context
-    ready = [build(kind())]
+    build = kind._build_ssl_contexts
+    usual = build(kind(), None)
 
-    def build_context(session: Any) -> Any:
-        try:
-            return ready.pop() if session._verify is True else build(session)
-        except IndexError:
-            return build(session)
+    def build_contexts(session: Any, proxy_url: str | None) -> Any:
+        is_usual = session._verify is True and not (session._cert_file or proxy_url)
+        return usual if is_usual else build(session, proxy_url)
 
-    kind._build_verify_context = build_context
+    kind._build_ssl_contexts = build_contexts
