@@ -38,4 +38,6 @@ One worker of four slots and 2 GiB, and 32 local files:
 The worker still takes 2.2 s to import what the client does in 0.9, as the client had pandas and s3fs
 already. That is now the longest step before the night's real work.
 
-A worker that joins later is not told.
+A worker that joins later is not told, and one that has run a task does not listen. Their processes
+import for themselves, as before. Once the template has the same libraries, a process's own copy counts
+as a leak, so it is replaced when a task is short of memory, unless it has cached four times as much.

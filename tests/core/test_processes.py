@@ -332,3 +332,14 @@ def test_a_worker_that_has_run_a_task_imports_nothing_ahead():
     node.tell(FRAMES)
     node.answer()
     assert not node.imports and node.slots.setup.template is None
+
+
+def test_a_process_with_its_own_libraries_is_replaced_once_memory_is_short():
+    node = Forking(4)
+    first, other = node.start(), node.start()
+    node.held[first.index] = held, _ = first.held // MIB + 110, 0
+    node.says(first.index, *map(Importing, [*FRAMES.modules, "dask.array"]), Holding(held * MIB, 0))
+    node.end(first)
+    node.end(other)
+    assert node.imports and first in node.slots.all
+    assert node.slots.leaky(room=0) == [first] and not node.slots.leaky(room=1024 * MIB)

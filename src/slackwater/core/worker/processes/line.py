@@ -354,6 +354,11 @@ class Line:
         self._shared.update(modules)
         self.catch_up()
 
+    def size_shared(self, modules: set[str]) -> int:
+        """Of those that its template has."""
+        shared = modules & self._shared if self.template and not self.is_importing else ()
+        return sum(LIBRARIES[each] for each in shared)
+
     def is_needless(self, process: Process) -> bool:
         """Whether it has yet to run a task, and would import libraries that a new fork shares."""
         is_new = process.is_idle and not process.is_used and not self._shared.isdisjoint(LIBRARIES)

@@ -61,6 +61,7 @@ class Process(Account):
     is_spent: bool = False  # it takes only the tasks that can run nowhere else
     is_home: bool = False  # a base that has a tied plugin, or has run tasks since its last set-up
     owes: list[str] = field(default_factory=list)  # the plugins that it has yet to tear down
+    imported: set[str] = field(default_factory=set)  # of LIBRARIES, for itself
     repeated_size: int = 0  # of the set-up that it has repeated for itself
     claim: Task | None = None  # which waits for it to be idle
     # Its task.
