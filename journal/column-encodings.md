@@ -30,7 +30,7 @@ A million rows, cut for 128 outputs and joined again, on one core:
 
 | Column | Bytes a row, before and after | Milliseconds, before and after |
 |---|---|---|
-| Keys such as `sku-123456789` | 16.9, 6.8 | 28, 51 |
+| Keys such as `sku-123456789` | 16.9, 6.8 | 28, 44 |
 | 500 distinct notes | 21.7, 3.8 | 33, 36 |
 | Prices in cents | 8, 3 | 7, 12 |
 | Times in whole seconds of a month | 8, 3 | 8, 14 |
@@ -56,3 +56,4 @@ took 32 s for 49.5, in single runs on a shared disk.
   failed on the whole column, and nothing was saved.
 - A dictionary for texts of four bytes saved 3 bytes a row for 15 ms. Short text is now left alone.
 - Lengths, starts and sizes for packed text as NumPy arrays cost 13 ms more than writing them in the loop.
+- Packing a word of text at a time took 7 ms more than packing pairs. Unpacking in strides saved 4, and was kept.

@@ -85,6 +85,8 @@ EXPORT number pack_tails(
     return seen < 16;
 }
 
+#define STRIDE 16
+
 typedef enum { DICTIONARY, PREFIX, PACKED } Way;
 
 // Is followed by `entries` + 1 offsets, and then by the entries' bytes.
@@ -101,6 +103,8 @@ static int decode_piece(
     Table table;
     memcpy(&table, stored, sizeof table);
     const char *offsets = stored + sizeof table, *entries = offsets + WORD * (table.entries + 1);
+    char first[STRIDE] = {0};  // the start of the prefix. A dictionary has no tails, and so no room
+    memcpy(first, entries, word_at(offsets, 1) < STRIDE ? word_at(offsets, 1) : STRIDE);
     uint16_t pairs[256];
     for (int byte = 0; table.way == PACKED && byte < 256; byte++)
         pairs[byte] = (uint8_t)table.alphabet[byte & 15] | (uint8_t)table.alphabet[byte >> 4] << 8;
@@ -112,13 +116,21 @@ static int decode_piece(
         number tail = table.way == DICTIONARY ? 0 : ends[row] - length;
         number taken = table.way == PACKED ? (tail + 1) / 2 : tail;
         if (tail < 0 || length + tail > limit - at || (tail_bytes -= taken) < 0) return 0;
-        copy_span(text + at, entries + start, length);
         char *to = text + at + length;
-        if (table.way == PACKED) {
-            for (number pair = 0; pair < tail / 2; pair++)
-                memcpy(to + 2 * pair, pairs + (uint8_t)tails[pair], 2);
-            if (tail & 1) to[tail - 1] = pairs[(uint8_t)tails[tail / 2]];
-        } else if (tail) copy_span(to, tails, tail);
+        // Strides spare the branches on lengths. They pass the row's end, so need room.
+        int has_room = limit - at >= length + tail + STRIDE && tail_bytes >= STRIDE;
+        if (has_room && length <= STRIDE) memcpy(text + at, first, STRIDE);
+        else copy_span(text + at, entries + start, length);
+        if (table.way == PREFIX) copy_span(to, tails, tail);
+        else if (has_room)
+            for (number done = 0; done < taken; done += STRIDE / 2) {
+#pragma GCC unroll 8
+                for (number pair = done; pair < done + STRIDE / 2; pair++)
+                    memcpy(to + 2 * pair, pairs + (uint8_t)tails[pair], 2);
+            }
+        else
+            for (number byte = 0; byte < tail; byte++)
+                to[byte] = pairs[(uint8_t)tails[byte / 2]] >> byte % 2 * 8;
         tails += taken, at += length + tail;
     }
     return at == limit;
