@@ -70,3 +70,21 @@ def test_categories_are_not_sent_to_each_output(monkeypatch, max_branch, most_co
     frame = table(frames, "pages")
     check(lambda: frame.shuffle("k", max_branch=max_branch), len, all_hops=[1])
     assert 0 < sum(sizes) < most_copies * sum(each.nbytes for each in pages)
+
+
+@pytest.mark.parametrize(
+    "columns",
+    [
+        [pd.Categorical([0.0]), pd.Categorical([-0.0])],
+        [np.array([1]), pd.Categorical([2]), pd.Categorical([np.nan]), pd.Categorical([3])],
+    ],
+    ids=["zeros of both signs", "types that only a plain column unites"],
+)
+@pytest.mark.parametrize("keys", [[0, 1, 2, 3], [1, 1, 1, 1]])
+def test_categories_that_pandas_would_not_only_append(columns, keys):
+    frames = [pd.DataFrame({"k": key, "x": each}) for key, each in zip(keys, columns, strict=False)]
+    meta = dd.utils.clear_known_categories(frames[-1][:0])
+    frame = dd.from_map(
+        lambda at: frames[at], range(len(frames)), meta=meta, enforce_metadata=False
+    )
+    check(lambda: frame.shuffle("k"), describe_with_blocks)

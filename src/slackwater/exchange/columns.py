@@ -40,6 +40,11 @@ def is_inferred(index: Any) -> bool:
     return bool(index.dtype == object)  # as a MultiIndex's is
 
 
+def has_negative_zero(floats: Any) -> bool:
+    parts = np.asarray(floats.dropna(), complex).view(float)
+    return bool(np.signbit(parts[parts == 0]).any())
+
+
 def flatten(frame: Any, by: str | None, with_index: bool) -> list[Column]:
     """Leaves out the column `by`."""
     return [column for array in _arrays(frame, by, with_index) for column in _flatten(array)]

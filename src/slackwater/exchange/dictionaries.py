@@ -6,8 +6,9 @@ that is all of them, so outputs share one dictionary. See journal/shared-diction
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
@@ -45,6 +46,8 @@ def _is_plain(array: Any) -> bool:
     if type(array) is not pd.Categorical or array.ordered:
         return False
     index = array.categories
+    if index.dtype.kind in "fc" and columns.has_negative_zero(index):
+        return False  # which would be united with another source's zero
     return type(index) is pd.Index and index.name is None and not columns.is_inferred(index)
 
 
@@ -83,20 +86,31 @@ class Dictionary:
 class Dictionaries:
     by_place: dict[int, list[Dictionary]]  # for each column, one for each type
 
-    def rebuild(self, run: Rows, rebuild: Callable[[], Any]) -> Any:
-        """`rebuild` makes a frame of the run, once that has lost its codes."""
+    def rebuild(self, run: Rows, rebuild: Callable[[], Any]) -> Iterator[Any]:
+        """`rebuild` makes a frame of the run, once that has lost its codes.
+
+        That is cut where the type of its categories changes, so that Dask's `concat` sees it.
+        """
         if not (run.columns and type(run.columns[-1]) is Codes):
-            return rebuild()
-        codes = run.columns[-len(self.by_place) :]
+            yield rebuild()
+            return
+        coded: list[Any] = run.columns[-len(self.by_place) :]
         del run.columns[-len(self.by_place) :]
-        frame, (sources, rows) = rebuild(), _runs_of(run)
-        for (place, kinds), column in zip(self.by_place.items(), codes, strict=True):
-            assert isinstance(column, Codes)
-            own = (each for each in kinds if np.isin(sources, each.sources).all())
-            if (dictionary := next(own, None)) is None:
-                raise TypeError("dtype of categories must be the same")  # as pandas says
-            frame.isetitem(place, dictionary.categorical(column.view(np.int64), sources, rows))
-        return frame
+        whole, (sources, rows) = rebuild(), _runs_of(run)
+        kinds = np.array([_kinds_of(sources, each) for each in self.by_place.values()])
+        ends, changes = offsets_of(rows), np.flatnonzero(np.diff(kinds).any(axis=0)) + 1
+        for start, stop in pairwise([0, *changes, len(sources)]):
+            span, own = slice(ends[start], ends[stop]), (sources[start:stop], rows[start:stop])
+            frame = whole.iloc[span] if len(changes) else whole
+            for place, kind, column in zip(self.by_place, kinds[:, start], coded, strict=True):
+                codes = column.view(np.int64)[span]
+                frame.isetitem(place, self.by_place[place][kind].categorical(codes, *own))
+            yield frame
+
+
+def _kinds_of(sources: Numbers, dictionaries: list[Dictionary]) -> Any:
+    """The place of the one that has each source."""
+    return np.argmax([np.isin(sources, each.sources) for each in dictionaries], axis=0)
 
 
 def unite(runs: list[Rows], places: tuple[int, ...]) -> Dictionaries:

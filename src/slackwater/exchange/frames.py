@@ -159,7 +159,8 @@ def join(
             sources = run.sources() if is_followed or not is_joined else np.zeros(0, np.intp)
             own = sharing.in_rows_of(run.layout) if in_rows is None or run.count == 1 else in_rows
             rebuild = partial(columns.rebuild, run, by, meta, with_index, output, is_joined, own)
-            yield dictionaries.rebuild(run, rebuild) if dictionaries else rebuild(), sources
+            for frame in dictionaries.rebuild(run, rebuild) if dictionaries else [rebuild()]:
+                yield frame, sources
             return
         for chunk, source in zip(chunks_of([run]), run.sources(), strict=True):
             frame = deserialize(chunk, copy=True)

@@ -16,7 +16,7 @@ import numpy as np
 import pandas as pd
 
 from slackwater.exchange import frames, sharing
-from slackwater.exchange.columns import is_inferred, same_dtype
+from slackwater.exchange.columns import has_negative_zero, is_inferred, same_dtype
 from slackwater.exchange.dictionaries import Dictionaries
 from slackwater.exchange.notes import is_spaced, unspaced
 from slackwater.exchange.pieces import Pieces, runs_of_pieces
@@ -225,7 +225,7 @@ class Slicing:
         if not any(is_cast or isinstance(each, pd.ArrowDtype) for each in floats):
             return False
         larges = (key for each in self.slices() for key in keys(each, self.large))
-        return any(_has_negative_zero(e) for e in chain(others, larges) if e.dtype.kind in "fc")
+        return any(has_negative_zero(e) for e in chain(others, larges) if e.dtype.kind in "fc")
 
     def pairs(self) -> Iterator[Pair]:
         """pandas gives rows in the order of one side's, or for an outer merge of the keys."""
@@ -400,11 +400,6 @@ def _may_change_type(index: Any) -> bool:
 def _level_types(index: Any) -> list[Any]:
     """A missing label makes a level's integers floats."""
     return [index.get_level_values(at).dtype for at in range(index.nlevels)]
-
-
-def _has_negative_zero(floats: Any) -> bool:
-    parts = np.asarray(floats.dropna(), complex).view(float)
-    return bool(np.signbit(parts[parts == 0]).any())
 
 
 def _can_be_cast(one: Any, other: Any, is_blended: bool) -> bool:
