@@ -3,6 +3,7 @@
 import os
 import pickle
 import random
+from operator import getitem
 from unittest.mock import Mock
 
 import dask
@@ -19,10 +20,12 @@ from slackwater.config.limits import MIB
 from slackwater.dask_compat.batches import joins, sizes
 from slackwater.dask_compat.batches.partitions import Spooled
 from slackwater.dask_compat.exchanges import declaring
+from slackwater.dask_compat.exchanges.sliced import Recipe
 from slackwater.dask_compat.exchanges.totals import Total
-from slackwater.exchange import notes, steps, surveys
+from slackwater.exchange import frames, notes, steps, surveys
 from slackwater.exchange.columns import is_flat
 from slackwater.exchange.rows import Rows
+from slackwater.exchange.slices import Side
 
 from . import kinds
 from .test_differential import check, describe_with_blocks
@@ -411,6 +414,31 @@ def test_an_outer_merge_on_intervals_is_sliced(monkeypatch):
     left, right = (e.map_partitions(with_intervals) for e in (heavy(40_000, "u"), heavy(1, "v")))
     merged = left.merge(right, "outer", on="k", broadcast=False)
     assert largest_merge(monkeypatch, lambda: (merged.u - merged.v).sum()) < MIB / 8
+
+
+@pytest.mark.parametrize("cap", [20_000, 1 << 30])
+def test_a_recipe_that_an_earlier_release_stored_still_runs(monkeypatch, cap):
+    def side(frame):
+        frame = frame.assign(_partitions=0)
+        halves = frame[: len(frame) // 2], frame[len(frame) // 2 :]
+        cut = (frames.cut(each, "_partitions", frame[:0], frames.DROPPED) for each in halves)
+        section = steps.section(steps.meet(1, *cut), 0)
+        return Side(section, "_partitions", frame[:0], frames.DROPPED, 0, None)
+
+    left, right = (heavy(*each).compute(scheduler="sync") for each in [(900, "u"), (2, "v")])
+    tasks = [
+        Task("left", getitem, TaskRef("a"), ["k", "u"]),
+        Task("right", getitem, TaskRef("b"), ["k", "v"]),
+        Task("merged", pd.merge, TaskRef("left"), TaskRef("right"), on="k"),
+        Task("u", getitem, TaskRef("merged"), "u"),
+        Task("total", pd.Series.sum, TaskRef("u")),
+    ]
+    by_key = {each.key: each for each in tasks}
+    recipe = Recipe(
+        "inner", (["k"], ["k"]), ["a", "b"], [], by_key, ["merged", "u"], Total("u", None)
+    )
+    monkeypatch.setattr(sizes, "memory_limit", lambda: cap)
+    assert recipe(side(left), side(right)) == left.merge(right, on="k").u.sum()
 
 
 def test_sources_are_alike_if_their_forms_are_equal_whatever_their_pickles():

@@ -9,7 +9,7 @@ import numpy as np
 import pandas as pd
 
 from slackwater.dask_compat.batches.buckets import Buckets, dealt
-from slackwater.dask_compat.batches.partitions import Source, first_row, numbered, twice
+from slackwater.dask_compat.batches.partitions import Source, first_row, numbered, twice, widen
 from slackwater.exchange import sharing
 from slackwater.exchange.columns import same_dtype
 from slackwater.exchange.slices import LEFT, RIGHT, CannotSliceError, are_alike
@@ -95,7 +95,5 @@ class Hashed(Source):
 
     def _in_order(self, frame: Any, numbers: Any) -> Any:
         frame = frame.take(np.argsort(numbers, kind="stable"))
-        for at, (own, wide) in enumerate(zip(frame.dtypes, self._widest.dtypes, strict=True)):
-            if not same_dtype(own, wide):
-                frame.isetitem(at, frame.iloc[:, at].astype(wide))
+        widen(frame, self._widest)
         return sharing.arranged(frame, self._groups, self._in_rows)

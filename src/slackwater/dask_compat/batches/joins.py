@@ -19,6 +19,7 @@ from slackwater.dask_compat.batches.partitions import (
     first_row,
     numbered,
     whole_of,
+    widen,
 )
 from slackwater.dask_compat.lookups.merging import index_of
 from slackwater.exchange import sharing
@@ -237,9 +238,7 @@ def _have_other_categories(one: Any, other: Any) -> bool:
 
 def _with_types_of(sample: Any, frame: Any) -> Any:
     groups, in_rows = sharing.groups_of(frame), sharing.by_rows(frame)  # a block is widened as one
-    for at, (own, wide) in enumerate(zip(frame.dtypes, sample.dtypes, strict=True)):
-        if not same_dtype(own, wide):
-            frame.isetitem(at, frame.iloc[:, at].astype(wide))
+    widen(frame, sample)
     if not same_dtype(frame.index.dtype, sample.index.dtype):
         frame.index = frame.index.astype(sample.index.dtype)
     return sharing.regrouped(frame, groups, in_rows)

@@ -129,6 +129,13 @@ def detached(value: Any) -> Any:
     return deserialize(memoryview(bytearray().join(serialize(value).parts)))
 
 
+def widen(frame: Any, like: Any) -> None:
+    """Casts its columns to the other's types."""
+    for at, (own, wide) in enumerate(zip(frame.dtypes, like.dtypes, strict=True)):
+        if not same_dtype(own, wide):
+            frame.isetitem(at, frame.iloc[:, at].astype(wide))
+
+
 def first_row(value: Any) -> Any:
     """A copy, which keeps no more of the value alive."""
     return value.take(range(min(len(value), 1)))
@@ -380,9 +387,20 @@ class _Labels:
         first, *others = (_with_codes(like, list(np.hstack(codes))) for like, codes in self._runs)
         if not (others and self._is_in_order):
             return first.append(others) if others else first
-        labels = pd.concat(map(labels_in, [first, *others]))
-        codes, levels = zip(*(each.factorize() for _, each in labels.items()), strict=True)
+        united = (_united([first, *others], at) for at in range(first.nlevels))
+        codes, levels = zip(*united, strict=True)
         return pd.MultiIndex(levels, codes, names=first.names, verify_integrity=False)
+
+
+def _united(indexes: list[Any], level: int) -> tuple[Any, Any]:
+    """Their codes end to end, and the labels in the order in which they come. None is missing."""
+    found = [pd.factorize(each.codes[level]) for each in indexes]
+    first, *others = (
+        e.levels[level].take(used) for e, (_, used) in zip(indexes, found, strict=True)
+    )
+    places, labels = first.append(others).factorize()
+    by_index = np.split(places, np.cumsum([len(used) for _, used in found])[:-1])
+    return np.concatenate([e[own] for e, (own, _) in zip(by_index, found, strict=True)]), labels
 
 
 def labels_in(index: Any) -> Any:

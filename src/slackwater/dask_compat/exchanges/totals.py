@@ -12,6 +12,7 @@ from typing import Any
 
 import numpy as np
 import pandas as pd
+import pyarrow as pa
 from dask.task_spec import TaskRef
 
 from slackwater.dask_compat.batches import sizes
@@ -66,6 +67,7 @@ class Total:
             frames = (
                 each[self.frame] if batch is None else each[self.frame][batch] for each in slices()
             )
+            _give_back()
             whole = _whole(frames, sample, rows)
             if groups and groups.are_sorted and whole.ndim == 2 and "funcs" not in task.kwargs:
                 gaps |= {(each.dtype, each.hasnans) for _, each in whole.items()}
@@ -75,7 +77,7 @@ class Total:
                     if isinstance(t, np.dtype)
                 ):
                     raise CannotSliceError  # a NaN changes how all of its block is added
-            trim_heap()  # the gaps that slices left are too small for what pandas takes next
+            _give_back()
             parts.append(_call(task, whole, codes))
             del whole
         result = parts[0]
@@ -121,11 +123,18 @@ class _Groups:
     def codes(self) -> Any:
         """Each row's number, as wide as pandas wants it, so that it makes no copy."""
         codes = self._rows.astype(np.intp)
+        del self._rows
         blank = pd.Categorical([], pd.RangeIndex(len(self._index)))
         return pd.Series(blank._from_backing_data(codes), copy=False)  # `from_codes` would narrow
 
     def labelled(self, result: Any) -> Any:
         return result.set_axis(self._index)
+
+
+def _give_back() -> None:
+    """The gaps that slices have left are too small for whole columns."""
+    pa.default_memory_pool().release_unused()
+    trim_heap()
 
 
 def _whole(frames: Iterable[Any], sample: Any, rows: int) -> Any:
