@@ -121,6 +121,16 @@ def test_other_tasks_with_effects_outwait_a_parent_whose_children_are_elsewhere(
     assert not node.take(Erred)
 
 
+def test_a_child_that_does_not_fit_even_beside_paged_parents_is_paged_too():
+    node = Nesting(slots=1)
+    node.machine.store.disk.takes_pages = True
+    node.secedes(node.start(1, once=True), 30)
+    child = node.start(2, depth=1)
+    assert not node.grows(child, 975)
+    node.pass_time(10), node.settle()
+    assert node.machine.slots.at(child).pager and not node.take(Erred)
+
+
 @pytest.mark.parametrize("stalls_first", [False, True])
 def test_a_refused_child_does_not_wait_for_a_worker_that_waiting_tasks_fill(stalls_first):
     desk = Desk()

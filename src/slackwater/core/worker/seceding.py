@@ -131,7 +131,7 @@ class Seceding:
         if rivals and (held_up or stalled):
             self._endings.oust(max(rivals, key=lambda each: (-_depth(each), each.started)))
         elif (held_up or stalled) and (pageable := self._pageable()):
-            self._endings.paging.begin(max(pageable, key=lambda each: each.held))
+            self._endings.paging.begin(pageable)
             self._stuck_for = 0.0
         elif held_up and not (slots.working() or just_asked):
             held = sum(each.held for each in slots.seceded) // MIB
@@ -145,11 +145,12 @@ class Seceding:
                 )
             self._endings.end(task, Failure(Cause.NO_ROOM, reason))
 
-    def _pageable(self) -> list[Process]:
-        """Waiting tasks whose memory could go to the disk."""
-        waiting = (each for each in self._slots.all if each.has_seceded or each.is_blocked)
-        large = (each for each in waiting if each.held > LEAST_WINDOW)
-        return list(filter(self._endings.paging.may_begin, large))
+    def _pageable(self) -> Process | None:
+        """The largest waiting task whose memory could go to the disk, or else one that lacks it."""
+        able = list(filter(self._endings.paging.may_begin, self._slots.all))
+        waiting = [e for e in able if (e.has_seceded or e.is_blocked) and e.held > LEAST_WINDOW]
+        hungry = [each for each in able if each.request and not self._slots.working()]
+        return max(waiting or hungry, key=lambda each: each.held, default=None)
 
     def _would_be_smaller(self, slot: Process) -> bool:
         """Whether a task should start again in a new process, which has only shared imports."""
