@@ -42,7 +42,10 @@ def look():
     return pandas.get_option("display.precision")
 """
 ANOTHER_THREAD = """
-import asyncio, numpy
+import asyncio, numpy, threading
+from slackwater.client import asynchronous
+run = asynchronous._Call.run
+asynchronous._Call.run = lambda thread: run(thread) or threading.Event().wait()  # it is slow to end
 def look():
     return numpy.get_printoptions()["precision"]
 async def main():

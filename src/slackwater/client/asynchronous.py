@@ -92,9 +92,17 @@ def start_thread(call: Callable[[], T]) -> Reply[T]:
         except BaseException as error:
             reply.set_exception(error)
 
-    name = "slackwater-call"
-    threading.Thread(target=copy_context().run, args=[run], name=name, daemon=True).start()
+    _Call(target=copy_context().run, args=[run], name="slackwater-call", daemon=True).start()
     return reply
+
+
+def is_for_a_coroutine() -> bool:
+    """Whether this thread came from `start_thread`."""
+    return isinstance(threading.current_thread(), _Call)
+
+
+class _Call(threading.Thread):
+    pass
 
 
 def soon(loop: asyncio.AbstractEventLoop, callback: Callable[..., object], *args: Any) -> None:

@@ -16,6 +16,7 @@ from typing import Any, Self
 
 from slackwater.client import defaults
 from slackwater.client.arguments import Timeout, seconds
+from slackwater.client.asynchronous import is_for_a_coroutine
 from slackwater.client.client import Client
 from slackwater.client.connection import Connection
 from slackwater.client.errors import complain_of_losses
@@ -99,7 +100,7 @@ class LocalCluster:
         self._adapting_client: Client | None = None
         self._indexes = itertools.count()
         self._growing = threading.Lock()
-        self._options = Noted()
+        self._options = Noted(is_for_a_coroutine())
         self._environment = nodes.child_environment(
             {key: str(value) for key, value in (env or {}).items()} | _log_level(silence_logs)
         )

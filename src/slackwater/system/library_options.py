@@ -46,8 +46,8 @@ _wanted: dict[str, _Options] = {}  # by its latest task
 class Noted:
     """The options that this process has set so far."""
 
-    def __init__(self) -> None:
-        self._thread = threading.current_thread()
+    def __init__(self, is_for_another_thread: bool) -> None:
+        self._thread = None if is_for_another_thread else threading.current_thread()
         self._options: dict[str, _Options] = {}
         self._revised: dict[str, _Options] = {}
         for name, library in _LIBRARIES.items():
@@ -62,8 +62,10 @@ class Noted:
 
     def for_job(self) -> dict[str, str]:
         """Those of them that have changed since, if any. NumPy's are each thread's own."""
-        # An asynchronous client's cluster is made on a thread that then ends.
-        is_followed = threading.current_thread() is self._thread or not self._thread.is_alive()
+        thread = self._thread
+        is_followed = (
+            thread is None or thread is threading.current_thread() or not thread.is_alive()
+        )
         for name, noted in self._options.items():
             if noted and (name != "numpy" or is_followed):
                 get = partial(_LIBRARIES[name].get, sys.modules[name])
