@@ -62,6 +62,7 @@ SOURCES = [
     lambda files: dd.read_parquet(files),
     lambda files: dd.read_parquet(str(files), filesystem="arrow"),
     lambda files: dd.read_csv(f"{files}-*.csv", dtype={"x": float}),
+    lambda files: dd.read_csv(f"{files}-*.csv", dtype={"x": float}, blocksize=None),
     lambda files: dd.from_map(pd.read_parquet, sorted(files.glob("*.parquet"))),
     lambda files: dd.from_map(part, range(1, FILES)),
     lambda files: dd.from_pandas(pd.concat(map(part, range(9))), npartitions=4),
@@ -123,6 +124,18 @@ def joined(count, folder):
     left, right = (dd.from_map(part, range(n), meta=part(0)) for n in (count, count // 2))
     rows = left[left.y > 2].merge(right[["k"]], on="k", broadcast=False)
     return rows.assign(x=rows.x + 1).to_parquet(folder, compute=False)
+
+
+@pytest.mark.parametrize("blocksize", [None, 60])
+def test_blocks_of_text_are_cast_from_one_mould(blocksize, machine, tmp_path, monkeypatch):
+    steps, usual = [], Encoder.step
+    monkeypatch.setattr(Encoder, "step", lambda *given: steps.append(1) or usual(*given))
+    for number in range(40):
+        part(3 * number + 1).to_csv(tmp_path / f"{number:02}.csv", index=False)
+    rows = dd.read_csv(tmp_path / "*.csv", blocksize=blocksize, dtype={"x": float})
+    (answer,) = machine.run(compiled(machine, rows[rows.y > 2]).batches()).values()
+    pd.testing.assert_frame_equal(answer, rows[rows.y > 2].compute(scheduler="sync"))
+    assert len(steps) < 20
 
 
 def test_a_wider_job_makes_no_more_steps_one_by_one(machine, tmp_path, monkeypatch):

@@ -22,7 +22,7 @@ from dask.task_spec import Task
 from slackwater.dask_compat.batches import texts
 from slackwater.dask_compat.batches.parquet import read_parquet
 from slackwater.dask_compat.expansion.folded import Each, item
-from slackwater.dask_compat.expansion.frames import Irregular
+from slackwater.dask_compat.expansion.frames import Irregular, task_of
 from slackwater.dask_compat.marks import same
 
 Reading = Callable[[Any, Any], Any]  # makes the task with a key, for a partition or `Each`
@@ -69,14 +69,22 @@ def _is_csv(function: Any) -> bool:
 
 
 def _csv(expr: Any, key: Any, at: Any) -> Any:
-    if type(at) is Each:
-        raise Irregular
-    task, column = _call(expr._task(key, at))
+    task, column = _call(task_of(expr, at))
     text, part = task.args
-    if text.func is read_block_from_file and text.args[1:3] == (0, None):
+    if text.func is read_block_from_file and _is_whole_file(*text.args[1:3]):
         text = text.args[0]
     options = {"_data_producer": True, **task.kwargs}
     return Task(key, texts.read_csv, task.func, text, part, column, **options)
+
+
+def _is_whole_file(start: Any, length: Any) -> bool:
+    spans = (
+        zip(start.values, length.values, strict=True) if type(start) is Each else [(start, length)]
+    )
+    is_whole, *others = {span == (0, None) for span in spans}
+    if others:
+        raise Irregular
+    return is_whole
 
 
 def _json_arguments(part: Any) -> tuple[Any, ...]:
