@@ -8,7 +8,36 @@ Profiles showed why. Dask made a new reader and writer for every partition, so n
 [mould](cost-of-the-client.md) applied. Each task was made, searched for shared objects, searched for paths
 and pickled, though it differed from its neighbour in one name and one number.
 
+## Results
 
+The release and this design in turn, three runs each, on 32 quiet cores. The join has 50 columns, and runs with empty tasks on 2,000
+stand-in workers. Its clock starts once the files are listed. Other changes of the same weeks are in the second column too.
+
+| Job | | Release | Folded |
+|---|---|---|---|
+| The join, 9,000 files | Seconds to the first task | 5.2, 5.2, 5.7 | 0.6, 0.6, 1.0 |
+| | To the end | 39.8, 40.5, 41.7 | 3.9, 4.9, 5.3 |
+| | The client's CPU seconds | 40 to 42 | 0.8 to 0.9 |
+| | MiB of the scheduler, and of its folder | 410, 365 | 44 to 47, 13 to 18 |
+| | Its longest stall, seconds | 0.04 to 0.08 | 0.10 to 0.12 |
+| A climatology of 100,000 chunks | CPU seconds to build, to the first batch, and to the last | 3.2 + 7.1 + 1.0 | 0.2 + 1.5 + 1.4 |
+| | The client's MiB | 828 | 150 |
+| `map_overlap` and `to_zarr`, 50,000 chunks | CPU seconds | 4.7 + 1.8 + 4.6 | 4.5 + 1.3 + 0.9 |
+| | The client's MiB | 629 | 368 |
+
+At full width, in one run on that machine. The first column is extrapolated.
+
+| | Before | Goal | Folded |
+|---|---|---|---|
+| 300,000 files: seconds to the first task, after the listing | 185 | 30, with the listing and to a busy fleet | 11.7 |
+| To the end | 1,000 | 150 | **194** |
+| The client's CPU for a file | 2.7 ms | 0.1 | 0.09 |
+| The state folder for a file, at its fullest | 19 KB | 500 bytes | **1,130**, of which the tasks are about 340 |
+| The scheduler's memory | 6 GB | 1 GB | **1.7** |
+| Its longest stall | Seconds | 0.5 s | **3.5** |
+| A climatology of 3 million chunks: the client's memory | 24 GB | 4 GB | 3.9 GiB, and 54 s to the first batch |
+
+On four busy cores the same join had not ended after 380 s: see [the limits](#what-limits-the-rest).
 
 ## The design
 
@@ -34,8 +63,8 @@ for at in each_of(count):  # range(count), or one Each
 - **A long mould is a template and a row.** Past 1 KiB it is compressed, and the fillings follow it. The scheduler
   already kept a payload as its difference from a neighbour's, but only under 4 KiB. The journal compresses a batch
   whole. A task process unpickles what it did before.
-- **Dask never sees a folded key.** What a collection keeps, such as `x[list]` or an array that was passed to a
-  delayed call, is a mapping that unfolds if anyone else reads it.
+- **Dask never sees a folded key.** What a collection keeps, such as `x[list]`, `to_delayed()` or an array that
+  was passed to a delayed call, is a mapping that unfolds if anyone else reads it.
 
 Every partition keeps its own task, result, checksum and run, so none of the faults of [tiles](tiles.md) can return.
 
@@ -68,6 +97,7 @@ Single runs on four cores of a busy machine. Times are the client's CPU seconds,
 | Unfolded tasks share their objects | `to_csv`, 3,000 and 20,000 files | 1.6 ms a file | 0.44 |
 | Folded array layers | `map_overlap` and `to_zarr`, 18,000 chunks | 1.0 + 1.9, 207 MiB | 0.8 + 0.5, 138 MiB |
 | Folded takes | A climatology of 18,000 chunks | 0.8 to build, 1.7 + 0.5, 118 MiB | 0.1, 1.2 + 0.6, 41 MiB |
+| A frame's delayed values share its folded layers | A group-by of 12,000 persisted partitions, then `to_delayed` | 2.5, under a profiler | 1.6 under one, and 0.95 without |
 | Slices are chosen with arrays | The same, and the anomaly | 33 and 265 µs a chunk in that pass | 8 and 90 |
 
 ## What went wrong
@@ -82,4 +112,22 @@ Single runs on four cores of a busy machine. Times are the client's CPU seconds,
 
 ## What limits the rest
 
-The scheduler does.
+**The scheduler does.** It spent 182 of the join's 194 s, about 200 µs for each task and its sections. Taking in batches is under a
+tenth of that, so storing rows as templates there would gain little.
+
+- **Its profile is flat** up to 75,000 files: placing 14%, workers' reports 15%, the policies' cycle 10%, sending 8%.
+- **The second hop grows faster than the width.** Each reader is sent a directory of its exchange's blocks, which is encoded again for each.
+  On the busy machine, workers fell silent for moments, and blocks that had been moved had several holders. Every such moment
+  revised the directories and sent them again, which took over half of the scheduler's time.
+- **With tasks of 50 ms or less, the first hop piles up** on a tenth of 2,000 workers, and `Relieve` then moves 68,000 blocks. We guessed
+  that holders of the reader's literal were offered every group. Leaving that out changed nothing: the fullest held 11.5 GiB either way.
+- **Its records take 2.9 KB a file** before anything runs: three tasks, three further sections, and their teams' options.
+- **Most of the state folder** is written as tasks finish: checksums, and the small results that are kept.
+
+In the client, a file's 90 µs is about a fifth the search for files that are both read and written, and half casting and sending.
+These are still made task by task, at 0.3 to 0.8 ms a file: the writers of `to_csv` and `to_json`, `read_json`, a merge with a
+table of several partitions, a shuffle of unknown categories, and Arrow's reader when Dask joins its files. So are an array's slices, concatenations,
+rechunks and random blocks, which Dask writes out as the job is built. They are most of the overlap's 4.5 s. Moulds
+remain for those, and for `map`, `delayed` and plain graphs.
+
+A million files, 100 users' jobs at once, and the loss of workers at full width were not run.

@@ -73,7 +73,7 @@ STEPS = [
     lambda rows, other: rows[rows.y > 2],
     lambda rows, other: rows.assign(x=rows.x * rows.y + rows.x.max()),
     lambda rows, other: rows[["k", "x", "y"]],
-    lambda rows, other: rows[rows.k.isin([1, 2, 3])],
+    lambda rows, other: rows[rows.y.isin([1, 2, 3, 5, 8])],
     lambda rows, other: rows.map_partitions(lambda each, by: each.assign(y=each.y * by[0]), [3]),
     lambda rows, other: rows.merge(dd.from_pandas(SMALL, npartitions=1), on="k").drop(columns="w"),
     lambda rows, other: rows.merge(other[["k"]].drop_duplicates(), on="k", broadcast=False),
