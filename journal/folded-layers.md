@@ -106,6 +106,7 @@ Single runs on four cores of a busy machine. Times are the client's CPU seconds,
   their edges' places. An overlap's edges then came after the boundary's, and a band went to the wrong team. Rows' edges now come first.
 - **Folding small layers cost more than it saved.** An overlap of 25 blocks has nine kinds of block, and took half as many calls again.
   An array's layers are now folded from 64 rows each. A dataframe's tasks cost more, so its layers are folded from 16.
+- **Small graphs still pay a little.** Compiling one makes 2 to 19% more calls than in the release, and a dataframe of 20 partitions 11% fewer.
 - **We expected arrays to gain most from folding Dask's blockwise layers.** That took a climatology only from 150 MiB to 118. Most of its tasks
   are those of `x[list]`, which Dask writes out as the job is built.
 - **`FusedIO._task` is quadratic** in Dask, since it works out all buckets for each partition. Its folded layer asks once.
@@ -119,8 +120,9 @@ tenth of that, so storing rows as templates there would gain little.
 - **The second hop grows faster than the width.** Each reader is sent a directory of its exchange's blocks, which is encoded again for each.
   On the busy machine, workers fell silent for moments, and blocks that had been moved had several holders. Every such moment
   revised the directories and sent them again, which took over half of the scheduler's time.
-- **With tasks of 50 ms or less, the first hop piles up** on a tenth of 2,000 workers, and `Relieve` then moves 68,000 blocks. We guessed
+- **With tasks of 50 ms or less, the first hop piled up** on a tenth of 2,000 workers, and `Relieve` then moved 68,000 blocks. We guessed
   that holders of the reader's literal were offered every group. Leaving that out changed nothing: the fullest held 11.5 GiB either way.
+  A full worker now leaves groups to emptier ones. The figures above are from before that.
 - **Its records take 2.9 KB a file** before anything runs: three tasks, three further sections, and their teams' options.
 - **Most of the state folder** is written as tasks finish: checksums, and the small results that are kept.
 
