@@ -79,6 +79,31 @@ Dask hashes keys with pandas, which makes an object of each distinct text. For 1
 C for integers would save 7 ms more, and be one more copy of pandas' hash. The one for text is checked
 against pandas in each process, because a source that pandas hashes must agree with one that we do.
 
+## Where the night's time goes now
+
+A quarter of the night, with 32 files on S3, on one worker of four slots and 2 GiB on a busy machine,
+one run each. Reading and writing S3 were changed meanwhile too.
+
+| | Seconds | Core-seconds |
+|---|--:|--:|
+| Release 0.5 | 213, of which much was a starved S3 server | 147 |
+| Now | 20.6 | 50 |
+| Now, with text keys | 23.2 | 55 |
+
+Core-seconds for each file on local disk, by a sampling profile of a warm worker:
+
+| Step | Seconds | What stands in the way |
+|---|--:|---|
+| Writing Parquet | 0.31 | Arrow's encoder. Other settings would give other files |
+| Reading Parquet | 0.25 | Arrow's decoder, and Snappy |
+| Group-by | 0.08 to 0.22 | pandas' sums wait for memory, so they vary with the neighbours |
+| Merge | 0.07 to 0.11 | Half is the look-up, and half pandas' `take`; both wait for memory |
+| Filter and arithmetic | 0.09 | |
+| Storing the result | 0.02 to 0.05 | The more if its pages are new |
+| The worker and its guard | 0.12 | Mostly spilling |
+
+A table of 2 GB in one partition was merged under caps of 4 GiB, with an index of 1.3 GB.
+
 ## Not done
 
 - A table's text key is copied into its index, which makes that stand alone.

@@ -34,3 +34,13 @@ I assumed that dropping unmatched rows could not show. It can, in four ways.
 | pandas 2.2 disorders a merge that drops as many rows as it repeats, and ignores all-null pieces when it chooses a type | Nothing is sifted before pandas 3.1 |
 
 The sifted side's tasks have new keys, since another graph may want the whole shuffle.
+
+## Figures
+
+At full size, with 16 cores and 8 GiB, the night took 16.9 and 17.0 s against release 0.5's 26.0, and
+wrote 2.2 to 2.5 GiB against 6.6. Reads of S3 had changed too, and each merge then still measured its
+small side with pandas. The sieve was ready only 5.9 s after the first task, since Dask joins the
+table's eight files into four tasks of 390 MiB. Reading those apart is the next step.
+
+On a join whose rows all match, the first stage took 6.0 s with a sieve and 5.5 without, in one pair
+of runs on a busy machine.
