@@ -86,6 +86,7 @@ def write(w):
             f"see({x}.compute())",
             f"see(dask.compute({x}, {w.choice(made)}.sum()))",
             f"see(gathered({x}))",
+            f"see(batches({x})); see({x}.compute())",
             f"see(dask.compute(*{x}.to_delayed().ravel()))",
             f"see(da.{w.one('nansum', 'nanstd')}({x}, axis={w.one(0, -1, None)}).compute())",
             f"{stored}); see(files({path}, SO))",

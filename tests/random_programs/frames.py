@@ -333,6 +333,7 @@ class _Program(Sources):
         return self.w.one(
             f"see({frame}.compute())",
             f"see(gathered({frame}))",
+            f"see(batches({frame})); see({frame}.compute())",
             f"see(dask.compute(*{frame}.to_delayed()))",
             f"see(dask.compute(*{frame}.persist().to_delayed()))",
             f"see(dask.compute({frame}, {self.w.choice(self.frames + self.tables)}))",

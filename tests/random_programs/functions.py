@@ -63,6 +63,16 @@ def gathered(collection):
     return client.compute(collection).result() if client else collection.compute()
 
 
+def batches(collection):
+    """A frame's partitions, or an array's rows of blocks."""
+    if client := getattr(dask.base.get_scheduler(), "__self__", None):
+        return list(client.iter_batches(collection))
+    if not hasattr(collection, "blocks"):
+        return list(dask.compute(*collection.to_delayed()))
+    kept = collection.persist()
+    return [kept.blocks[at].compute() for at in range(kept.numblocks[0])]
+
+
 def files(path, storage):
     """The bytes of each file at or under a path."""
     system, root = fsspec.url_to_fs(path, **storage or {})
