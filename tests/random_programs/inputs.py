@@ -83,6 +83,7 @@ FAMILIES = {
         "arrow string": lambda n, m: _arrow(_words(n, m), pa.string()),
         "with nul": lambda n, m: pd.array(_each(lambda v: f"w{v // 2}\0{v % 2}", n, m), "str"),
         "long": lambda n, m: pd.array(_each(lambda v: "é" * 40 + _word(v), n, m), "str"),
+        "sku": lambda n, m: pd.array(_each(lambda v: f"sku-00{v:x}" * (v != 2), n, m), "str"),
         "category": lambda n, m: pd.Categorical(pd.array(_words(n, m), "str")),
         "same category": lambda n, m: _categories(n, m, 40),
         "ordered": lambda n, m: _categories(n, m, 12, ordered=True),
@@ -104,6 +105,7 @@ FAMILIES = {
     },
     "measure": {
         "real": lambda n, m: np.where(m, np.nan, np.sin(n + 1.0) * 10.0 ** (n % 9 - 3)),
+        "cents": lambda n, m: _floats(n, m) / 100,
         "real32": lambda n, m: np.where(m, np.nan, np.sin(n + 1.0) * 1e3).astype("f4"),
     },
     "date": {"date": lambda n, m: _each(lambda v: datetime.date.fromordinal(v % 9999 + 1), n, m)},
