@@ -1,6 +1,6 @@
 """Compares random programs on a local cluster with one machine, and saves those that differ.
 
-python -m tests.random_programs --seeds 0:500 --kind frames --size wide
+python -m tests.random_programs --seeds 0:500 --kind joins --lowered
 python -m tests.random_programs --shrink found/frames-small-17.py
 """
 
@@ -32,13 +32,17 @@ def parse():
     parser.add_argument("--cap", help="each worker's; by default, another for every 25 programs")
     parser.add_argument("--s3", help="the URL of a server of your own, with a bucket 'bucket'")
     parser.add_argument("--set", nargs="*", default=[], help="constants, as MODULE.NAME=VALUE")
+    parser.add_argument("--lowered", action="store_true", help="force every shortcut on small data")
     parser.add_argument("--tied", action="store_true", help="run all tasks in a plugin's process")
     parser.add_argument("--found", type=Path, default=Path("found"))
     parser.add_argument("--shrink", action="store_true", help="shorten each program that differs")
     parser.add_argument("--all", action="store_true", help="only print each line that differs")
     parser.add_argument("--verbose", action="store_true", help="print lines, and their seconds")
     parser.add_argument("--timeout", type=int, default=240)
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.lowered:
+        options.set, options.cap = running.LOWERED.split() + options.set, "1GiB"
+    return options
 
 
 def time_out(*_):

@@ -2,6 +2,7 @@
 
 import contextlib
 
+import numpy as np
 import pandas as pd
 
 from tests.random_programs.sources import MOST_ROWS, Sources
@@ -234,7 +235,12 @@ class _Program(Sources):
         )
 
     def persisted(self, frame):
-        return self.w.one(
+        """See "The order of equal keys" in docs/reference/what-a-task-may-rely-on.md."""
+        w = self.w
+        types = [*w.names[frame].dtypes, w.names[frame].index.dtype]
+        is_plain = all(isinstance(each, np.dtype) and each.kind != "O" for each in types)
+        w.may_sort &= is_plain and not any(".persist()" in each.line for each in w.outcomes)
+        return w.one(
             *[f"{frame}.persist()"] * 3,
             f"dd.from_delayed({frame}.to_delayed(), meta={frame}._meta, verify_meta=False)",
             f"{frame}.optimize()",

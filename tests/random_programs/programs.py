@@ -7,6 +7,7 @@ line can suit the types of those before it, and a line that Dask itself can't ru
 import contextlib
 import os
 import random
+import re
 import time
 import warnings
 from dataclasses import dataclass, field
@@ -78,7 +79,7 @@ class Writer(random.Random):
     def __init__(self, seed, size, place):
         super().__init__(seed)
         self.size, self.place, self.outcomes, self.count = size, place, [], 0
-        self.interpreter = Interpreter(place, "wanted")
+        self.interpreter, self.may_sort = Interpreter(place, "wanted"), True
         self.names = self.interpreter.names
         if not place.storage:
             Path(self.names["IN"]).mkdir(parents=True, exist_ok=True)
@@ -103,6 +104,8 @@ class Writer(random.Random):
 
     def add(self, line, check=""):
         """Keeps the line if it runs, and then `check` does."""
+        if not self.may_sort and re.search(r"\bf\d+\.(sort_values|set_index)\(", line):
+            return False
         outcome = self.interpreter.run(line)
         if outcome.error or self.interpreter.run(check).error:
             return False

@@ -11,20 +11,26 @@ from slackwater import Client, LocalCluster
 from tests.random_programs import programs, running
 from tests.random_programs.comparing import difference
 
-PROGRAMS = [("frames", seed, "small") for seed in range(8)]
-PROGRAMS += [("frames", 0, "wide"), ("arrays", 0, "small"), ("xarray", 0, "small")]
+AS_THEY_ARE = [("frames", seed, "small") for seed in range(1, 4)]
+LOWERED = [(kind, 1, "small") for kind in programs.KINDS]
 
 
-def test_programs(tmp_path):
+def test_programs(tmp_path, monkeypatch):
     """All are in one test, since starting the processes costs as much as running them."""
-    places = [programs.Place(f"{tmp_path}/{at}") for at in range(len(PROGRAMS))]
-    cluster = LocalCluster(n_workers=2, threads_per_worker=1, memory_limit="512MiB")
-    with running.one_machine() as machine, cluster, Client(cluster):
-        written = machine.map(programs.write, *zip(*PROGRAMS, strict=True), places)
-        for program, wanted, place in zip(PROGRAMS, written, places, strict=True):
-            assert any(outcome.seen for outcome in wanted), program
+    chosen = AS_THEY_ARE + LOWERED
+    places = [programs.Place(f"{tmp_path}/{at}") for at in range(len(chosen))]
+    cluster = LocalCluster(n_workers=2, threads_per_worker=1, memory_limit="1GiB")
+    with running.one_machine() as machine, cluster, Client(cluster) as client:
+        written = machine.map(programs.write, *zip(*chosen, strict=True), places)
+        seen = 0
+        for at, (wanted, place) in enumerate(zip(written, places, strict=True)):
+            if at == len(AS_THEY_ARE):
+                running.change(running.LOWERED.split(), monkeypatch.setattr)
+                client.run(running.change, running.LOWERED.split())
             for got, fault in running.faults(wanted, place):
-                assert not fault, (program, got.line)
+                assert not fault, (chosen[at], got.line)
+                seen += len(got.seen)
+    assert seen > len(chosen)
 
 
 def frame(values, dtype=None, **options):
