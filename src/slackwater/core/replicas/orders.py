@@ -61,6 +61,12 @@ def _room(worker: Worker) -> int:
     return worker.memory_limit - worker.health.overhead
 
 
+def _is_on_disks_only(result: Result) -> bool:
+    """Whether no holder's memory could have it. Its copies then go from disk to disk."""
+    holders = () if result.literal else result.holders or ()
+    return bool(holders) and all(result.size > _room(each) for each in holders)
+
+
 def _fitting(result: Result, wanted: int, rooms: list[int]) -> int:
     """A literal is safe in the state folder, so it does with the workers that can hold it."""
     return min(wanted, len(rooms) - bisect_left(rooms, result.size)) if result.literal else wanted
@@ -80,7 +86,7 @@ class _Targets:
 
     def choose(self, result: Result, count: int, hosts: set[str]) -> list[Worker]:
         """Workers that lack a result, on machines other than `hosts` where there are any."""
-        seen = []
+        seen, to_disk = [], _is_on_disks_only(result)
         chosen: list[Worker] = []
         nearby: list[Worker] = []
         while self._heap and len(chosen) < count and len(nearby) < count + 128:
@@ -88,7 +94,7 @@ class _Targets:
             worker = seen[-1][2]
             if result.key in worker.held or result.key in worker.asked:
                 continue
-            if result.size < worker.memory_limit:
+            if result.size < (worker.health.disk_room if to_disk else worker.memory_limit):
                 (nearby if worker.host in hosts else chosen).append(worker)
                 hosts.add(worker.host)
         chosen = (chosen + nearby)[:count]
@@ -280,6 +286,7 @@ class Orders:
             return set()
         cap = roomiest.memory_limit
         large = [each for each in results if each.size > _room(roomiest)]
+        large = [each for each in large if not _is_on_disks_only(each)]
         for result in large:
             leaving = next((each for each in pool if result.size <= _room(each)), None)
             if not (worker := leaving or self._larger(max(cap, result.size), names or [])):

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from slackwater.core.worker.effects import Busy
+from slackwater.core.worker.effects import GATHER_WINDOW, Busy
 from slackwater.core.worker.extents import footprint
 from slackwater.core.worker.holdings import COPY_BOOKKEEPING
 from slackwater.core.worker.pausing import Pausing
@@ -10,6 +10,7 @@ from slackwater.core.worker.reclaiming import reclaim
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
 from slackwater.protocol import workers as link
+from slackwater.protocol.tasks import Input
 
 ACQUIRE_SECONDS = 10.0  # without room, after which the scheduler had better ask another worker
 
@@ -62,6 +63,9 @@ class Acquiring:
                 store.outbox.append(link.Inherited(acquire.key, copy.checksum))
                 return True
         fits = size < (ledger.usable if acquire.to_disk else -self._pausing.excess_to_spill)
+        may_skip_memory = acquire.to_disk and store.disk.takes_pages and not acquire.recorded_by
+        if skips_memory := may_skip_memory and not fits:
+            fits, size = True, GATHER_WINDOW + COPY_BOOKKEEPING
         if copy is not None or not fits or store.now > deadline:
             self._store.outbox.append(link.Declined(acquire.key))
             return True
@@ -78,6 +82,12 @@ class Acquiring:
             else:
                 store.evict(size - ledger.available)
             return False
-        copy = store.bring(acquire.key, acquire.size, acquire.checksum, acquire.hot, beside)
+        if not skips_memory:
+            copy = store.bring(acquire.key, acquire.size, acquire.checksum, acquire.hot, beside)
+        elif store.bring_to_disk(Input(acquire.key, acquire.size, acquire.checksum)):
+            copy = store.copies[acquire.key]
+        else:
+            store.outbox.append(link.Declined(acquire.key))
+            return True
         copy.asked_for, copy.recorded_by = True, acquire.recorded_by
         return True
