@@ -55,6 +55,7 @@ Three things differ for a file's map, and are wrapped: `mremap` would grow into 
 | Writing a piece out costs no memory | Direct I/O copies pages that a fork shares. Three processes took 50 MiB so, and were killed |
 | A fork's cached pages end with it | Those of a frozen file stay: 321 MiB of 320. A relative now counts them |
 | Ticks by the clock harm no sleeper | A socket's timeout never ran out. A thread that sleeps goes back to ticks of CPU time |
+| A fork's streams show as its parent's do | Only the task's own process counts them, so two forks that read in order seemed to thrash, and failed. Faults now stay large while children page |
 | Every `io_uring` is a danger | Each task with a client has one, from uvloop |
 
 ## Telling thrashing from work
@@ -71,7 +72,8 @@ The guess failed because spans as wide as a row joined 3,072 streams into 25, wh
 CPU time alone is a poor sign. Adding up 2 MiB takes 100 µs, and a tick's own cost is a third of that. So
 little work only starts a trial of single pages, and a task fails only if those show no streams. Sweeps
 that use a few bytes of each page look like streams, so their number is bounded too. A polars `group_by` of 1,000
-keys over 480 MB sweeps once for each key, at 3% of a core, and takes minutes to reach that bound.
+keys over 480 MB seems to sweep once for each key, at 3 to 20% of a core. It had neither ended nor failed
+after 100 s.
 
 ## Another worker first
 
@@ -82,7 +84,25 @@ that log and then take 600 MiB all finish, where nearly all failed.
 
 ## What it costs
 
-`benchmarks/paging.py` times thirteen kinds of task with ample memory, and then paged.
+`benchmarks/paging.py` times each kind of task with ample memory, and then paged. These are at four times the
+cap, on a disk that others were using too. The ranges are over two to four runs, with caps of 384 and 512 MiB.
+
+| Task | Times as long, paged | Peak, of the cap |
+|---|---|---|
+| Three passes that each make an array | 1.5 to 6.9 | 90% |
+| The same at ten times the cap | 2.6, 2.7 | 90% |
+| Three passes in place | 5.9 to 9.5 | 91% |
+| Eight threads | 2.2, 3.6 | 88% |
+| Python's strings | 1.3, 2.2 | 97% |
+| A growing `bytearray` | 1.8, 13.9 | 91% |
+| Writing and reading a file | 1.1, 7.6 | 90% |
+| Arrow's text; polars; a pandas `groupby` | 1.4 to 2.0; 3.5 to 4.5; 2.3 to 2.8 | 91% |
+| Two forks that read while their parent writes | 6 to 16 | 93% |
+| A sort, one run | 1.4 | 89% |
+| Random look-ups | Fails after 26 s | 90% |
+
+The aim for work in order was five times. Passes in place miss it: they move seven times their size through
+a disk of about 1 GiB/s, which alone takes longer than that.
 
 ## What is left
 

@@ -118,6 +118,13 @@ def test_a_hundred_sweeps_go_on_only_if_it_computes_for_a_twentieth_of_them(work
     assert bool(node.take(Erred)) == fails
 
 
+def test_faults_stay_large_while_its_children_page_too():
+    node = Pages()
+    node.run(1), node.outgrows()
+    node.says(0, Paged(read=3 * GIB, on_disk=3 * GIB, has_children=True))
+    assert node.window().granule == COARSE
+
+
 @pytest.mark.parametrize("worked", [0, 600])
 def test_a_task_that_thrashes_fails_soon_unless_much_work_would_be_lost(worked):
     node = Pages()

@@ -77,6 +77,7 @@ class Paged(Message):
     error: int = 0  # an errno
     streams: int = 0  # separate stretches that it has in memory, if there is a `span`
     source: str = ""  # the last file that its task opened to read
+    has_children: bool = False  # that page too, and whose streams can't be seen
 
 
 class Detour(Record):

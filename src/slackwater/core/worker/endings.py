@@ -258,7 +258,7 @@ class Endings:
         size = max(slot.pager.size, slot.peak)
         failure = self.too_large(f"needs {size // MIB:,} MiB or more")
         if source := slot.pager.latest.source:
-            failure.text += f". It had read {source}"
+            failure.text += f". It had last read {source}"
         failure.text += (
             f". It was being paged to disk, but {obstacle}. Give it smaller files, partitions or "
             f"chunks, or a worker with more {'disk or ' * ('spill' in obstacle)}memory"

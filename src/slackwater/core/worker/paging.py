@@ -169,7 +169,7 @@ class Paging:
             if size < TRIAL_WINDOWS * window.size and seconds < TRIAL_SECONDS:
                 return
             is_idle = work < min(size // COARSE * LEAST_COARSE_WORK, seconds / 8)
-            span = PAGE if is_idle and now > pager.trusted else 0
+            span = PAGE if is_idle and now > pager.trusted and not paged.has_children else 0
             pager.thrashed = pager.thrashed + seconds if span else 0.0
         elif span == PAGE and (span := _span(window.size, last, paged)) != PAGE:
             pager.thrashed, pager.trusted = 0.0, 0.0 if span else now + STEADY_SECONDS

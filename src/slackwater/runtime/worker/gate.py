@@ -36,6 +36,7 @@ TRIM_LOOKS = 100  # a millisecond apart; a thread that waits for memory may hold
 _UNLIMITED = 1 << 62
 # The maps of a GPU, an RDMA card or a ring of the kernel's. Those write to pages, not to addresses.
 _DEVICE = re.compile(rb" (/dev/(?!shm/|zero)|/\[aio\])")
+_SYSTEMS = b"/etc/", b"/usr/"  # files there are read by libraries
 _RING = b"anon_inode:[io_uring]"  # uvloop, as in a task's client, has one that only changes epoll
 
 
@@ -161,11 +162,14 @@ class Gate:
         page = self._page
         if not (page.window or page.paging_error):
             return None
-        on_disk = sum(each.on_disk for each in page.members[: page.count])
+        members = page.members[: page.count]
+        on_disk = sum(each.on_disk for each in members)
+        has_children = any(each.granule and each.pid != page.root for each in members)
         listed = ctypes.string_at(page.read_paths, min(page.read_bytes, MOST_READ_BYTES))
-        source = listed[:-1].rpartition(b"\0")[2].decode(errors="replace")
+        paths = (each for each in listed.split(b"\0")[-2::-1] if not each.startswith(_SYSTEMS))
+        source = next(paths, b"").decode(errors="replace")
         sums = page.paged_in, page.paged_out, page.worked / 1e6
-        return Paged(*sums, on_disk, page.paging_error, page.streams, source)
+        return Paged(*sums, on_disk, page.paging_error, page.streams, source, has_children)
 
     @property
     def had_effect(self) -> bool:

@@ -263,7 +263,9 @@ int page_out(struct member *me, int64_t least) {
     if (!forking && !error) {
         if (file >= 0) punch_gaps();
         drop_frozen();
-        counted = 0, every_map(count_pages), report(counted);
+        counted = 0, every_map(count_pages);
+        if (frozen_count) reported = counted; /* some of which its relatives have read */
+        report(counted);
         moves = page->window && (counted >= least || granule != page->granule);
         if (moves) granule = page->granule, move_all();
         then = traffic_of(me, INT64_MAX);
