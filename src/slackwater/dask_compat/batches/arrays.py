@@ -36,6 +36,9 @@ _remakes: dict[int, Remake] = {}  # by the id of an array's last layer, which it
 
 
 def install(package: Any) -> None:
+    """With query planning, arrays are expressions, and have no layers."""
+    if package.array_expr_enabled():
+        return
     for function, remake in (
         (package.from_array, _read),
         (package.concatenate, _concatenated),
