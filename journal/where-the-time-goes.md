@@ -3,3 +3,78 @@
 **The question.** On one machine the lake night waits for its lookup table and for the bucket. At the
 fleet's size the client, the scheduler, a 2,000-way broadcast and a wide shuffle join in. Which of
 them sets the night's length? One machine can't run 2,000 real workers with pandas loaded.
+
+**The answer.** The night takes **120 s, against a limit of 15**. Workers compute for a third of that.
+For most of the rest they wait: for a broadcast, for the last few machines of each phase, and at three
+barriers in a row. So coordination comes before any more work on kernels.
+
+## Method
+
+`python -m benchmarks.lake --machines 250 --workers 8 --slots 1 --cap-mib 1536 --files 48000`, at
+`b3334ae7`, once. Each of 250 virtual machines has 8 cores, and one more has the scheduler and script.
+
+- **Size.** That is the fleet's 2,000 workers, but not its 40 TB or its 16 GB caps: no larger machines
+  could be had. The night reads 1,852 GiB of Parquet, merges it with a table of 6 million rows, keeps
+  4,341 GiB, groups, fits, and writes a score for each row. Every row was right, and the fullest
+  worker held 1,517 of its 1,536 MiB.
+- **The bucket** is a stand-in on each machine, which takes 40 ms a request and sends 80 MB/s on a
+  connection. Its 48,000 names repeat 16 files, and its bytes cross no link. Both flatter the night.
+- **The limit.** Each machine first times one file's work on all its cores at once: decoding, the
+  filter, a probe of a ready index, the totals, scoring and encoding, with nothing stored or sent.
+  That gives 15.2 s. Writing and reading back what passes the caps, at the disks' measured rate,
+  takes 2.7 s meanwhile.
+- **Shares.** Slots' time is from workers' reports, and cores' and disks' from `/proc`. A task that
+  waits for the bucket counts as running. The scheduler also logged those reports and was profiled.
+- Machines' speeds differed by a factor of two, and their links are tunnels that use their cores.
+
+## The table
+
+Seconds from the script's first line. Shares run from the 90% of one phase to that of the next.
+
+| Phase | Half, 90%, last | Slots | Workers' cores busy | Disks busy | MB/s a machine sends | Scheduler busy |
+|---|---|---|---|---|---|---|
+| List, plan, import | First task at 4.8 | No task | 44% | 6% | 0 | 18% |
+| Read, merge, keep | 46.6, 54.1, 63.1 | 61% run, 25% wait for copies, 14% have no task | 43% | 10% | 19 | 77% |
+| Group and fit | 70.9, 71.6, 85.1 | 2% run, 21% wait for copies, 77% have no task | 13% | 1% | 5 | 41% |
+| Score and write | 106.8, 112.8, 120.3 | 64% run, 3% wait for copies, 33% have no task | 32% | 8% | 7 | 51% |
+
+The first phase's last time is that of its last partial total. Sixteen tasks ran again later, between
+86 and 102 s, though no worker was lost. That cause was not traced.
+
+| Seconds | What the fleet does | Why |
+|---|---|---|
+| 0 to 6 | Waits | The listing, and then one worker reads and indexes the table |
+| 6 to 14 | Waits for copies | The table and its index go to 2,000 workers. The tables of 256 came in 2 s |
+| 14 to 28 | Computes: machines are 93% busy | |
+| 28 to 47 | Falls to half busy | The scheduler is 88 to 98% busy, and regroupings hold slots while they gather |
+| 47 to 65 | **Tail:** median machine 12 to 22% busy | More work, not slower cores: the last tenth used 8% more CPU and had 26 slot-seconds more of tasks, at 1.02 times the usual speed. Totals follow their kept parts, and are seldom stolen |
+| 65 to 72 | Waits for copies | Each of 4,000 outputs opens links to 64 holders: 1.7 s of waiting for 0.2 of work |
+| 72 to 85 | **Eight tasks run** | Each fetches 500 inputs of 3 KB, eight links at a time: 3 to 12 s |
+| 86 to 102 | Computes: 95% busy | |
+| 102 to 120 | **Tail** | Scores follow their parts too. The last tenth had 48 slot-seconds more, and their hosts stole 9% of their cores against 3%. The very last lost 27% |
+
+Workers used 78,500 core-seconds, which is 2.6 times the limit's. They spilled 3,482 GiB, where only
+1,341 pass the caps: two tasks' working memory and the libraries take two thirds of so small a cap.
+
+## Other sizes, and earlier builds
+
+Each is one run, with 24 files a worker.
+
+| Workers and cores | Build | Seconds | Limit | What was worst |
+|---|---|---|---|---|
+| 48 | `aea68c7c`, which is as fast as 0.5 | 141 | 20.1 | Each task read and hashed the table |
+| 2,000 | The same | **No task in 400** | 16.0 | `read_parquet` had not returned |
+| 256 | `ef9ed812`: one index, ranged reads, folded layers | 61 | 15.3 | Slots waited for their uploads |
+| 2,000 on 320 cores, files of 20,000 rows | `ba303bbc` | 132 | 7.5 | `to_delayed` cost the client 35 s |
+
+Dask asks for each file's checksum, and s3fs answers each by scanning its cached listing. That took
+2.3 s for 2,000 objects and 15.7 for 8,000. No earlier run had listed a real bucket at width.
+
+**A mistake.** The first full run was rehearsed only on 48 workers, with 1,152 files. A run of the
+client alone at full width would have shown the scan in a minute, on one core.
+
+## What stands in the way
+
+In order of seconds: the two tails (36), the gathers of many small pieces (20), the scheduler's one core
+while 2,000 workers report (about 10), and the broadcast (8). With all of those gone the night would take
+about 45 s, which is the workers' own 39 and the start. Twice the limit needs less CPU for each file too.
