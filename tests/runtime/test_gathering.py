@@ -42,7 +42,7 @@ def gathered(tmp_path, script):
         sound, silent = (f"tcp://127.0.0.1:{each.port}" for each in ports)
         schedulers = SimpleNamespace(leader=silent)
         gathering = Gathering(
-            64 * MIB, 1, arena, None, Threads(1), schedulers, "t", ends.put_nowait
+            64 * MIB, 1, arena, None, None, Threads(1), schedulers, "t", ends.put_nowait
         )
 
         async def gather(holders, then=None):

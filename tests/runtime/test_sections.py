@@ -212,7 +212,9 @@ def test_only_a_direct_link_to_another_machine_is_packed(tmp_path, monkeypatch, 
             each.use_certificate(make_certificate())
         address, leader = (f"tcp://127.0.0.1:{each.port}" for each in ends)
         ended, schedulers = asyncio.Future(), SimpleNamespace(leader=leader)
-        gathering = Gathering(0, 1, arena, None, Threads(1), schedulers, "token", ended.set_result)
+        gathering = Gathering(
+            0, 1, arena, None, None, Threads(1), schedulers, "token", ended.set_result
+        )
         copy = Copy(99, head + len(expected), 0, offset=0)
         gathering.start(Gather(copy, 1, [(address, holder.wanted)]))
         try:
