@@ -72,8 +72,8 @@ The guess failed because spans as wide as a row joined 3,072 streams into 25, wh
 CPU time alone is a poor sign. Adding up 2 MiB takes 100 µs, and a tick's own cost is a third of that. So
 little work only starts a trial of single pages, and a task fails only if those show no streams. Sweeps
 that use a few bytes of each page look like streams, so their number is bounded too. A polars `group_by` of 1,000
-keys over 480 MB seems to sweep once for each key, at 3 to 20% of a core. It had neither ended nor failed
-after 100 s.
+keys over 480 MB seems to sweep once for each key, at 3 to 20% of a core. It [neither ends nor fails
+soon](bugs/paged-task-crawls-and-does-not-fail.md).
 
 ## Another worker first
 
@@ -104,9 +104,13 @@ cap, on a disk that others were using too. The ranges are over two to four runs,
 The aim for work in order was five times. Passes in place miss it: they move seven times their size through
 a disk of about 1 GiB/s, which alone takes longer than that.
 
+Tasks that fit showed no change beyond the noise: in three alternate runs of `benchmarks.worker_cost ones`, a task
+cost its process 208, 262 and 183 µs before, and 208, 241 and 308 after.
+
 ## What is left
 
 - Writing out and computing do not overlap, and nor do reading and computing.
 - A walk down columns waits for one fault in each span of each row, and a task's children get no spans.
 - A single block that is larger than the machine's memory is refused by the kernel's overcommit rule.
-- Only ext4 and Linux 7.3 were tried. No test has a real GPU.
+- A paged task waits for a disk that hangs, and is not started elsewhere.
+- Only Linux 7.3 was tried, on ext4 and on an overlay over it. No test has a real GPU.

@@ -1,0 +1,10 @@
+# A paged task that sweeps its memory many times neither ends nor fails soon
+
+Status: open
+
+- **Found by:** an independent test of paging
+- **Showed as:** A polars `group_by` of 1,000 keys over 480 MB, on a worker of 320 MiB, had neither ended nor failed after 165 s. It read 26 GB in its first 55 s. The last release failed it in 2 s.
+- **Cause:** Thrashing is told from work by CPU time, and this task used 3 to 20% of a core. That is as much as a sound task that makes many passes in order, which must go on.
+- **Tried:** The gate's own spinning is no longer counted as work, and 100 sweeps at under a twentieth of a core now fail. Neither ended it in that time.
+- **Way round:** Smaller partitions, or a larger worker.
+- **Test:** `tests/core/test_paging.py::test_a_task_that_crawls_through_many_sweeps_fails_within_two_minutes`
