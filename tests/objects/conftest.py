@@ -1,8 +1,30 @@
+from functools import cache
+
 import pytest
 
+from slackwater import Client
 from tests.objects.store import Store
 
 s3fs = pytest.importorskip("s3fs")
+
+
+@pytest.fixture(scope="package", autouse=True)
+def cheap_clients():
+    """Each test has a client of its own, which would read S3's models and the certificates."""
+    import botocore.session
+    from aiobotocore.httpsession import AIOHTTPSession
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(botocore.session, "create_loader", cache(botocore.session.create_loader))
+        patch.setattr(AIOHTTPSession, "_build_verify_context", lambda _: False, raising=False)
+        yield
+
+
+@pytest.fixture(scope="package")
+def client():
+    size = {"n_workers": 1, "threads_per_worker": 1, "memory_limit": "2GiB"}
+    with Client(**size, dashboard_address=None, set_as_default=False) as client:
+        yield client
 
 
 @pytest.fixture

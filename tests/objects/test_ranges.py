@@ -1,6 +1,5 @@
 """Ranges bring one version's bytes, whatever the server does meanwhile."""
 
-import pickle
 import random
 import threading
 
@@ -12,6 +11,7 @@ import slackwater  # noqa: F401
 from slackwater.objects import is_plain_s3
 from slackwater.objects.files import File
 from slackwater.objects.ranges import Replaced, Version, read_whole
+from slackwater.serialization import pack_exception, unpack_exception
 
 pytestmark = pytest.mark.usefixtures("small")
 DATA = random.Random(0).randbytes(200_000)
@@ -74,7 +74,8 @@ def test_a_replaced_object_gives_the_new_one_or_an_error_and_never_a_mixture(
     assert sync(fs.loop, read_whole, fs, "bucket/a") == new
     with pytest.raises(Replaced, match="s3://bucket/a was replaced") as caught:
         sync(fs.loop, pinned.read, 0, len(DATA))
-    assert str(pickle.loads(pickle.dumps(caught.value))) == str(caught.value)
+    sent = unpack_exception(pack_exception(caught.value), "")
+    assert type(sent) is Replaced and str(sent) == str(caught.value)
 
 
 def test_a_refusal_is_s3fss_own_error(store, fs):

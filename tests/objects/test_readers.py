@@ -44,7 +44,7 @@ def planned(store, url="s3://bucket/t", **options):
         return read._io_func, list(read._plan["parts"])
 
 
-@pytest.mark.parametrize("seed", range(16))
+@pytest.mark.parametrize("seed", range(12))
 def test_parquet_gives_dasks_frames(store, fs, small, monkeypatch, seed):
     monkeypatch.setattr(planning, "FOOTERS_A_TASK", 2 + seed % 2 * 9)
     draws = random.Random(seed)

@@ -14,4 +14,6 @@ from typing import Any
 def is_plain_s3(fs: Any) -> bool:
     """Whether this package may stand in for the file system's own methods."""
     kind = getattr(sys.modules.get("s3fs.core"), "S3FileSystem", None)
-    return type(fs) is kind and not (fs.version_aware or fs.cache_regions or fs.max_concurrency < 2)
+    if type(fs) is not kind or fs.version_aware or fs.cache_regions:
+        return False
+    return bool(fs.storage_options.get("max_concurrency") != 1)

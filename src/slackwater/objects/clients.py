@@ -6,8 +6,7 @@ import asyncio
 import functools
 import os
 import random
-from collections.abc import Coroutine, Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Coroutine, Iterable
 from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import Any, TypeVar
@@ -78,18 +77,17 @@ def wait_after(attempts: int) -> float:
 
 
 async def together(coroutines: Iterable[Coroutine[Any, Any, T]]) -> list[T]:
-    """Their results. If one fails, the others are stopped."""
-    with first_error():
-        async with asyncio.TaskGroup() as group:
-            tasks = [group.create_task(each) for each in coroutines]
+    """Their results."""
+    tasks = list[asyncio.Task[T]]()
+    await in_group(lambda group: tasks.extend(map(group.create_task, coroutines)))
     return [each.result() for each in tasks]
 
 
-@contextmanager
-def first_error() -> Iterator[None]:
-    """Raises the first of a group of errors, as it is."""
+async def in_group(start: Callable[[asyncio.TaskGroup], None]) -> None:
+    """If one of its tasks fails, the others are stopped, and that error is raised as it is."""
     try:
-        yield
+        async with asyncio.TaskGroup() as group:
+            return start(group)
     except BaseExceptionGroup as errors:
         first = errors.exceptions[0]
-        raise first from first.__cause__
+    raise first  # not while the group is handled: as its context, that would keep it from pickling

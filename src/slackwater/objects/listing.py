@@ -16,7 +16,7 @@ from typing import Any
 from urllib.parse import unquote_plus
 from xml.etree import ElementTree
 
-from slackwater.objects.clients import CONNECTIONS, first_error
+from slackwater.objects.clients import CONNECTIONS, in_group
 
 Listing = dict[str, tuple[int, str]]  # each object's size and ETag, by bucket and key
 
@@ -39,7 +39,7 @@ async def list_objects(fs: Any, bucket: str, prefix: str, is_deep: bool) -> List
     """Those whose keys begin with `prefix` and, unless `is_deep`, have no further slash."""
     client = await fs.set_session()
     client.meta.events.register("before-send.s3.ListObjectsV2", partial(_send, client), __name__)
-    asked = {"Bucket": bucket, "Prefix": prefix, "Delimiter": "" if is_deep else "/"}
+    asked = {"Bucket": bucket, "Prefix": prefix, "Delimiter": "" if is_deep else "/", **fs.req_kw}
     try:
         found = await _Lister(fs, asked, 1 if bucket.endswith("--x-s3") else CONNECTIONS).run()
     except _Unordered:
@@ -51,19 +51,17 @@ class _Lister:
     def __init__(self, fs: Any, asked: dict[str, str], most: int) -> None:
         self._fs, self._asked, self._most = fs, asked, most
         self._found: Listing = {}
-        self._running, self._group = 0, asyncio.TaskGroup()
+        self._running = 0
 
     async def run(self) -> Listing:
-        with first_error():
-            async with self._group:
-                self._start("", None)
+        await in_group(lambda group: self._start(group, "", None))
         return self._found
 
-    def _start(self, after: str, until: str | None) -> None:
+    def _start(self, group: asyncio.TaskGroup, after: str, until: str | None) -> None:
         self._running += 1
-        self._group.create_task(self._list(after, until))
+        group.create_task(self._list(group, after, until))
 
-    async def _list(self, after: str, until: str | None) -> None:
+    async def _list(self, group: asyncio.TaskGroup, after: str, until: str | None) -> None:
         where = {"StartAfter": after} if after else {}
         while True:
             _page.set(page := _Page())
@@ -78,7 +76,7 @@ class _Lister:
             cuts = _cuts(keys[1:], len(self._asked["Prefix"]))
             cuts = (each for each in cuts if page.last < each and (until is None or each < until))
             for cut in [*cuts][: self._most - self._running]:
-                self._start(cut, until)
+                self._start(group, cut, until)
                 until = cut
         self._running -= 1
 

@@ -72,7 +72,8 @@ class Version:
     async def _ask(self, span: str, piece: list[Target], signed: Any = None) -> None:
         """Through botocore and s3fs, with their retries, redirections and errors."""
         bucket, key, _ = self.fs.split_path(self.path)
-        pin = {"IfMatch": self.tag} if self.tag and not self.fs.local_expiry_check else {}
+        has_conditions = self.tag and not self.fs.storage_options.get("local_expiry_check")
+        pin = self.fs.req_kw | ({"IfMatch": self.tag} if has_conditions else {})
 
         async def attempt() -> None:
             clients.unsigned.set(Unsigned(span, signed))
@@ -127,7 +128,7 @@ async def read_whole(fs: Any, path: str) -> bytes:
         signed = asyncio.get_running_loop().create_future()
         token = clients.unsigned.set(Unsigned(None, signed))
         try:
-            answer = await fs._call_s3("get_object", Bucket=bucket, Key=key)
+            answer = await fs._call_s3("get_object", Bucket=bucket, Key=key, **fs.req_kw)
         finally:
             clients.unsigned.reset(token)
         body, size, tag = answer["Body"], answer.get("ContentLength", 0), answer.get("ETag")

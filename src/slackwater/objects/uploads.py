@@ -24,7 +24,7 @@ def suits(fs: Any) -> bool:
     """Unless the user has a say in how objects are cut up."""
     if not is_plain_s3(fs):
         return False
-    has_sizes = fs.fixed_upload_size or "default_block_size" in fs.storage_options
+    has_sizes = fs.storage_options.keys() & {"fixed_upload_size", "default_block_size"}
     return not (has_sizes or "acl" in fs.s3_additional_kwargs)
 
 
@@ -82,7 +82,7 @@ class Upload:
         bucket, key, _ = fs.split_path(path)
         if not key:
             raise ValueError(f"Attempt to open non key-like path: {path}")
-        self._name = {"Bucket": bucket, "Key": key}
+        self._name = {"Bucket": bucket, "Key": key, **fs.req_kw}
         self._unsent = deque[memoryview]()
         self._size = self._sent = 0
         self._begun: Future[Any] | None = None
