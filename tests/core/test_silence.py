@@ -1,10 +1,13 @@
 """Silence that is the scheduler's own doing."""
 
+import pytest
+
 from slackwater.config.limits import GIB
 from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler.base.events import Closed, Tick, WorkerSpoke
 from slackwater.core.scheduler.machine import TICK_SECONDS, SchedulerMachine
 from slackwater.protocol import workers
+from slackwater.protocol.clients import Literal
 from tests.core.desk import Desk
 
 
@@ -38,3 +41,20 @@ def test_a_scheduler_that_hears_nobody_ends_no_session():
     assert desk.cluster.result(key).holds
     desk.wait(4)  # the network is back, and the client is not
     assert not desk.cluster.sessions
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/late-worker-misses-a-second-copy.md"
+)
+def test_a_machine_that_was_late_and_has_spoken_again_gets_the_second_copy():
+    desk = Desk()
+    for number, (name, address) in enumerate({"a": "one:1", "b": "one:2", "c": "two:1"}.items()):
+        desk.worker(name, process=number, address=address)
+    ann = desk.client(1)
+    key = ann.submit(literal=Literal(1 << 20, 7))
+    for _ in range(round(1.5 / TICK_SECONDS)):
+        desk.now += TICK_SECONDS
+        desk.handle(Tick(["a", "b"]))
+    desk.handle(WorkerSpoke("c", [workers.Health()]))
+    ann.pose("replicate", keys=[key], n=2)
+    assert [len(desk.heard(name, workers.Acquire)) for name in "abc"] in ([1, 0, 1], [0, 1, 1])
