@@ -87,10 +87,11 @@ def _divert_blocks(module: Any) -> None:
 
 
 def _divert_parquet(package: Any) -> None:
+    reader = package.core.ParquetFunctionWrapper  # a client that lacks it is refused too
     if _in_task_process():
         from slackwater.dask_compat.reading import parquet
 
-        parquet.install(package.core)
+        parquet.install(reader)
 
 
 def _divert_dask(base: Any) -> None:

@@ -25,9 +25,9 @@ LISTED = "listed"  # in a part: its file's size and ETag, and whether other part
 MOST_AHEAD, MOST_FILTERED_AHEAD = 16, 4
 
 
-def install(core: Any) -> None:
-    """Changes `dask.dataframe.io.parquet.core`, in a task process."""
-    divert(core.ParquetFunctionWrapper.__call__, _call)
+def install(reader: Any) -> None:
+    """Changes Dask's `ParquetFunctionWrapper`, in a task process."""
+    divert(reader.__call__, _call)
 
 
 def _call(original: Any, reader: Any, part: Any) -> Any:
