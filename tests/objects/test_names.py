@@ -1,6 +1,8 @@
 """Reads are named as on one machine, since names seed the divisions of a sort."""
 
 import io
+import subprocess
+import sys
 
 import dask
 import dask.bag as db
@@ -80,3 +82,15 @@ def test_a_read_of_too_many_files_to_hash_is_sorted_as_on_one_machine(
     with dask.config.set(scheduler=client):
         assert READS["folder"](**given).expr._dataset_info.is_abridged
         assert sizes() == expected
+
+
+def test_a_process_with_a_client_may_meet_the_planner_before_dasks_dataframes():
+    script = """
+from slackwater.dask_compat import changes
+from slackwater.system.imports import refuse_unknown_versions
+changes.install()
+from slackwater.dask_compat.reading import planning
+refuse_unknown_versions()
+assert planning.normalize_token.dispatch(dict) is planning._normalize_dict
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)

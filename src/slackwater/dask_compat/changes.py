@@ -2,6 +2,9 @@
 
 from __future__ import annotations
 
+import importlib
+from typing import Any
+
 from slackwater.dask_compat import (
     array_locks,
     delayeds,
@@ -24,6 +27,8 @@ from slackwater.dask_compat.writing import arrays as stores
 from slackwater.dask_compat.writing import csv, hdf, hiding, parquet, sql
 from slackwater.system import listings
 from slackwater.system.imports import after_import
+
+_PLANNING = "slackwater.dask_compat.reading.planning"
 
 
 def install() -> None:
@@ -54,7 +59,8 @@ def install() -> None:
     after_import("dask.dataframe.dask_expr.io.bag", seeds.install_for_frames_to_bags)
     after_import("dask.array._array_expr._backends", seeds.install_for_frames_to_arrays)
     after_import("dask.dataframe.dask_expr.io.parquet", parquet.install)
-    after_import("dask.dataframe.dask_expr.io.parquet", _plan_parquet)
+    after_import(_PLANNING, _plan_parquet)
+    after_import("dask.dataframe.dask_expr.io.parquet", _import_planning)
     after_import("dask.dataframe.dask_expr.io.parquet", relative_paths.install_for_writing_parquet)
     after_import("dask.dataframe.dask_expr._collection", relative_paths.install_for_reading_parquet)
     after_import("dask.dataframe.dask_expr", marks.install_for_frames)
@@ -73,7 +79,10 @@ def install() -> None:
     after_import("dask.bag.core", seeds.install_for_bags)
 
 
-def _plan_parquet(module: object) -> None:
-    from slackwater.dask_compat.reading import planning  # which imports pandas and Arrow
+def _import_planning(_: object) -> None:
+    """That imports Dask's dataframes, so it may be under way: a stored task can name it first."""
+    importlib.import_module(_PLANNING)
 
-    planning.install(module)
+
+def _plan_parquet(planning: Any) -> None:
+    after_import("dask.dataframe.dask_expr.io.parquet", planning.install)
