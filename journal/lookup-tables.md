@@ -81,14 +81,25 @@ against pandas in each process, because a source that pandas hashes must agree w
 
 ## Where the night's time goes now
 
-A quarter of the night, with 32 files on S3, on one worker of four slots and 2 GiB on a busy machine,
-one run each. Reading and writing S3 were changed meanwhile too.
+At full size, on 16 cores that the S3 server shares, with four workers of 2 GiB. Reading and writing
+S3 were changed meanwhile too. Every answer was checked, and no worker passed its cap.
 
-| | Seconds | Core-seconds |
-|---|--:|--:|
-| Release 0.5 | 213, of which much was a starved S3 server | 147 |
-| Now | 20.6 | 50 |
-| Now, with text keys | 23.2 | 55 |
+| Seconds | Release 0.5 | Now | Goal |
+|---|--:|--:|--:|
+| Integer keys | 81, on an earlier day | 20.6, 21.4 | 14 |
+| Text keys | Not measured | 22.2, 23.7 | |
+| A table that matches an eighth | 26.0 | 16.0, 17.8 | 6.5 |
+
+The night with integer keys is now bound by its cores: 214 core-seconds and the S3 server's 55 are
+16.8 s, and 2.7 s pass before the first partition can start.
+
+| Step | Core-seconds | From, to: seconds after the first task |
+|---|--:|---|
+| The table and its index | 1 | 0 to 1.0 |
+| Reading, filtering, merging and storing | 70 | 1.0 to 11.1 |
+| Group-by | 40; 21 in a quieter run | 2.9 to 11.6 |
+| Scoring and writing | 63 | 11.7 to 19.6 |
+| Workers, imports, client and scheduler | 40 | |
 
 Core-seconds for each file on local disk, by a sampling profile of a warm worker:
 
