@@ -79,9 +79,10 @@ past 2,000 files it is worked out only if a sort needs it.
   updates its own files. So it leaves only in its task's last step, and needs no slot again.
 - With one slot, two readers used to wait together and then compute in turn. Now a reader's return is
   put off while the next one sends its requests.
-- The first loan may take processes to 70% of memory. At 50%, a worker of one slot and 1.5 GiB made none
+- A lone slot's first loan may take processes to 70% of memory. At 50%, a worker of one slot and 1.5 GiB made none
   on the lake night. With this and the last change, a quarter of that night on two such workers took
   37.2 s against 44.6, and spilled 2.1 GiB against 1.9. That is one run each, on a busy machine.
+  Allowed with four slots in 2 GiB too, it went through ten processes in place of four.
 - A wait is looked at after 3 ms, not 10. Sending a request made the first look find the process busy.
   Zarr's codecs then seemed idle, as other threads' time shows only at each tick. So its waits take 5 ms,
   and its writer leaves only once an upload has begun.

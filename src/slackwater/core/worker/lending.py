@@ -19,7 +19,7 @@ from slackwater.protocol.slots import Granted
 MOST_A_SLOT, MOST_BEYOND_SLOTS = 7, 24  # loans at once
 PROCESS_SECONDS = 0.2  # of waiting, which is worth one more process and its client for the storage
 BRIEF_SECONDS = 2.0  # in a slot; a reader would wait too long for a task that takes more
-MOST_IN_PROCESSES, MOST_FOR_ONE = 0.5, 0.7  # of memory: for another loan, and for the first
+MOST_IN_PROCESSES, MOST_FOR_ONE = 0.5, 0.7  # of memory: for another loan; a lone slot's first
 PROMPT_SECONDS = 0.05  # within which a task that begins by reading gives its slot up
 NEAR = 3  # queued tasks
 IDLE_SECONDS = 2.0  # with no wait, after which it starts afresh
@@ -141,5 +141,5 @@ class Lending:
             int((share * usable - in_parents) * len(sizes) // max(sum(sizes), 1)) - slots.count
             for share in (MOST_IN_PROCESSES, MOST_FOR_ONE)
         )
-        fit = max(fit, min(first, 1))
+        fit = max(fit, min(first, 1)) if slots.count == 1 else fit
         return min(worth, fit, MOST_A_SLOT * slots.count, slots.count + MOST_BEYOND_SLOTS)
