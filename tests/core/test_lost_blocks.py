@@ -8,6 +8,7 @@ from core.graph_rig import Rig, sent, state
 from core.node import CHECKSUM, Node
 
 from slackwater.config.limits import MIB
+from slackwater.core.scheduler.tasks import exchanges
 from slackwater.core.worker import effects, events
 from slackwater.protocol import workers as link
 from slackwater.protocol.exchanges import (
@@ -98,6 +99,51 @@ def test_a_silent_holders_block_is_read_from_its_other_copy_long_before_it_is_gi
     rig.pass_time(1.25)
     assert rig.directory == {"a:1": [block.key for block in rig.blocks]}
     assert not rig.cluster.workers["b"].open
+
+
+def flapping(monkeypatch, entries_a_second):
+    """Both blocks are on `a` and `b`. With so small a budget, they stand for a wide exchange."""
+    monkeypatch.setattr(exchanges, "ENTRIES_A_SECOND", entries_a_second)
+    rig = Exchange()
+    rig.read(rig.parts[0])
+    rig.copy(rig.blocks[0], "b"), rig.copy(rig.blocks[1], "a")
+    return rig
+
+
+def fall_silent(rig, name):
+    rig.silent = {name}
+    rig.pass_time(1.25)
+    assert rig.cluster.workers[name].silent
+
+
+@pytest.mark.parametrize(("entries_a_second", "entries"), [(500_000, 80), (0.1, 6)])
+def test_holders_that_flap_cost_no_more_entries_than_the_budget(
+    monkeypatch, entries_a_second, entries
+):
+    rig = flapping(monkeypatch, entries_a_second)
+    (reader := rig.cluster.workers["c"]).outbox.clear()
+    for name in "ba" * 20:
+        fall_silent(rig, name)
+    told = (blocks for each in sent(reader, Directory) for _, blocks in each.holders)
+    assert sum(map(len, told)) == entries
+
+
+@pytest.mark.parametrize("fault", ["lasting silence", "crash", "failed read", "retirement"])
+def test_a_reader_turns_from_a_failing_holder_though_the_budget_is_spent(monkeypatch, fault):
+    rig = flapping(monkeypatch, 0.001)
+    fall_silent(rig, "b"), fall_silent(rig, "a")
+    assert list(rig.directory) == ["a:1"]
+    if fault == "lasting silence":
+        rig.pass_time(rig.cluster.settings.worker_timeout - 1)
+    elif fault == "crash":
+        rig.kill("a")
+    elif fault == "failed read":
+        part = rig.parts[0]
+        rig.say(rig.cluster.workers["c"], link.Locate(part.key, part.checksum, "a:1"))
+    else:
+        rig.engine.membership.retire(rig.cluster.workers["a"], "it was asked to")
+    rig.pass_time(0.25)
+    assert rig.directory == {"b:1": [block.key for block in rig.blocks]}
 
 
 def test_a_silent_holders_block_is_measured_at_its_other_copy():

@@ -19,6 +19,10 @@ def is_sound(holder: Worker) -> bool:
     return not any(_flaws(holder))
 
 
+def _is_only_silent(holder: Worker) -> bool:
+    return holder.silent and sum(_flaws(holder)) == 1
+
+
 def _best_holder(block: Result, current: Worker | None = None) -> Worker:
     """A block stays with its `current` holder unless another is sounder."""
     assert block.holders
@@ -107,6 +111,11 @@ class Sources:
         self._directory = Directory(key, [])
         self.revise()
 
+    @property
+    def entries(self) -> int:
+        """That a new directory would put on the links."""
+        return len(self._checksums) * len(self._readers)
+
     def tell(self, reader: Worker) -> None:
         if reader not in self._readers:
             self._readers[reader] = None
@@ -117,12 +126,13 @@ class Sources:
         self._readers.pop(worker, None)
         return worker in self._blocks
 
-    def is_outdated(self, failed: str | None = None) -> bool:
+    def is_outdated(self, failed: str | None = None, minds_silence: bool = True) -> bool:
         """Looks at the holders that are not sound, and at one that has `failed` a reader."""
         return any(
             holder.unreachable or _would_move(blocks, holder)
             for holder, blocks in self._blocks.items()
             if holder is not None and (holder.address == failed or not is_sound(holder))
+            if minds_silence or not _is_only_silent(holder)
         )
 
     def revise(self) -> None:

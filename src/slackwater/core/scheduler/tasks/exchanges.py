@@ -31,6 +31,9 @@ SKEWED = 3  # times the median output
 # An exchange fails early once its blocks take FILLED of all capacity, and point to MARGIN times it.
 FILLED, MARGIN = 0.4, 1.5
 REST_SECONDS_A_BLOCK = 2e-5  # between two reviews of an exchange, each of which looks at them all
+# Of directories, over all exchanges, that are sent to turn readers from holders which are only
+# silent. On overloaded machines some always are: journal/bugs/silent-holders-resend-directories.md.
+ENTRIES_A_SECOND = 500_000
 
 
 @dataclass(slots=True, eq=False)
@@ -68,6 +71,7 @@ class Exchanges:
         self._open: dict[int, _Open] = {}
         self._rounds = count(1)
         self._away: dict[str, tuple[float, int]] = {}  # when each worker left, and its most room
+        self._ignores_silence_until = 0.0
 
     def fetch_blocks(self, task: Task) -> bool:
         """Asks workers for those that can be had only from the state folder or the store.
@@ -172,9 +176,11 @@ class Exchanges:
 
     def tick(self) -> None:
         has_unsound = bool(self._open) and not all(map(is_sound, self._cluster.workers.values()))
+        minds_silence = self._cluster.now >= self._ignores_silence_until
         for exchange in list(self._open.values()):
             if self._cluster.now >= exchange.rests_until:
-                self._review(exchange, has_unsound)
+                is_outdated = has_unsound and self._must_redirect(exchange, minds_silence)
+                self._review(exchange, is_outdated)
         if self._away and not self._failures.absences.may_bring_room:
             lately = self._cluster.now - self._cluster.settings.full_timeout
             self._away = {name: each for name, each in self._away.items() if each[0] > lately}
@@ -204,11 +210,22 @@ class Exchanges:
             text += f"the workers' memory and disks hold {capacity // MIB:,} MiB"
             self._failures.fail(task, Failure(Cause.NO_ROOM, text))
 
-    def _review(self, exchange: _Open, has_unsound: bool) -> None:
+    def _must_redirect(self, exchange: _Open, minds_silence: bool) -> bool:
+        """Whether its readers should turn from a holder. If just for silence, that is then ignored
+        in proportion to the cost. A holder that stays silent is lost, which never waits."""
+        sources = exchange.sources
+        if sources is None or not sources.is_outdated(minds_silence=minds_silence):
+            return False
+        if not sources.is_outdated(minds_silence=False):
+            rest = REST_SECONDS_A_BLOCK * len(exchange.task.deps)
+            rest += sources.entries / ENTRIES_A_SECOND
+            self._ignores_silence_until = max(self._ignores_silence_until, self._cluster.now) + rest
+        return True
+
+    def _review(self, exchange: _Open, is_outdated: bool) -> None:
         task, sources = exchange.task, exchange.sources
         # Of a lost block, that it is back, has failed, or is to be fetched.
         has_news = exchange.has_news or any(e.ready or e.task.failure for e in exchange.lost)
-        is_outdated = has_unsound and sources is not None and sources.is_outdated()
         if not (has_news or is_outdated or task.state != DONE):
             return
         exchange.lost, exchange.has_news = _lost_blocks(task), False
