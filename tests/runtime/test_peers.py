@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import random
 from functools import partial
 from types import SimpleNamespace
@@ -34,7 +35,7 @@ class Node:
     def __init__(self):
         self.bytes, self.copies = bytearray(len(DATA)), {}
         self.received, self.channels = asyncio.Queue(), []
-        parts = self, self, None, SimpleNamespace(leader=""), TOKEN
+        parts = 128 * MIB, self, self, None, SimpleNamespace(leader=""), TOKEN
         self.peers = peers.Peers(*parts, self.hear, lambda: None, None, Threads(3))
 
     def view(self, offset, size):
@@ -92,3 +93,41 @@ def test_a_long_queue_is_shared_by_links_and_each_copy_is_reported_once():
         assert len(holder.channels) > 1 and node.received.empty()
 
     run(main, 2)
+
+
+@pytest.mark.parametrize(
+    ("sizes", "at_once"),
+    [([3000], 24), ([MIB // 8], peers.PEERS_AT_ONCE), ([3000, MIB // 8], peers.PEERS_AT_ONCE)],
+    ids=["tiny", "large", "grown while its link opens"],
+)
+def test_only_tiny_fetches_ask_more_peers_at_once_and_as_many_as_the_cap_allows(sizes, at_once):
+    async def main(node, *holders):
+        asked, most, may_answer = set(), 0, asyncio.Event()
+
+        async def answer_late(lend, *request):
+            await may_answer.wait()
+            return await lend(*request)
+
+        async def counted(channel, address, batch, fetch=node.peers._fetch_some):
+            nonlocal most
+            asked.add(address)
+            most = max(most, len(asked))
+            await fetch(channel, address, batch)
+            asked.remove(address)
+
+        node.peers._fetch_some, starts = counted, itertools.count()
+        for holder in holders:
+            holder.bytes, holder.peers.lend = DATA, partial(answer_late, holder.peers.lend)
+        for size in sizes:
+            for holder in holders:
+                start = next(starts)
+                holder.add(start, start + size, ready=True)
+                node.peers.fetch(node.add(start, start + size), holder.address)
+            await asyncio.sleep(0)
+        await until(lambda: len(asked) >= at_once)
+        may_answer.set()
+        events = [await node.received.get() for _ in node.copies]
+        assert {each.copy.key for each in events if each.intact} == set(node.copies)
+        assert most == at_once
+
+    run(main, 1 + 30)

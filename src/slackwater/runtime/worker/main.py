@@ -147,6 +147,7 @@ class Worker:
         )
         self._pleas = Pleas(machine, token, self._step)
         self._peers = Peers(
+            settings.memory_limit,
             arena,
             spill,
             sections,

@@ -12,7 +12,7 @@ from typing import cast
 
 from msgspec.msgpack import Decoder
 
-from slackwater.config.limits import MIB, STALL_SECONDS
+from slackwater.config.limits import KIB, MIB, STALL_SECONDS
 from slackwater.core.worker.effects import Busy, Copy, Send
 from slackwater.core.worker.events import Doubted, Event, Lagging, Received, Requested, Sent
 from slackwater.net.blobs import REQUEST_BYTES, receive_result, send_slowly
@@ -35,8 +35,12 @@ from slackwater.runtime.worker.transfer.broadcast import (
     watch,
 )
 from slackwater.runtime.worker.transfer.sections import Sections
+from slackwater.runtime.worker.transfer.shuffle import count_links
 
 PEERS_AT_ONCE = 8
+# A fetch of so few bytes waits for round trips, not for bandwidth: journal/many-small-inputs.md.
+TINY_BYTES = 64 * KIB
+MOST_TINY_AT_ONCE = 64  # all their handshakes may be computed in one turn of the loop
 MOST_LINKS = 4  # to one peer, as a busy one takes several turns of its loop for each result
 IDLE_LINKS = 24
 BATCH_RESULTS = 64
@@ -52,6 +56,7 @@ _VOUCHED = Decoder(bool)
 class Peers:
     def __init__(
         self,
+        cap: int,
         arena: Arena,
         spill: SpillFile,
         sections: Sections,
@@ -76,6 +81,8 @@ class Peers:
         self._answer = answer
         self._pool = Pool(token, IDLE_LINKS)
         self._turns = asyncio.Semaphore(PEERS_AT_ONCE)
+        tiny_at_once = min(max(count_links(cap) // 4, PEERS_AT_ONCE), MOST_TINY_AT_ONCE)
+        self._tiny_turns = asyncio.Semaphore(tiny_at_once)
         self._queues: dict[str, tuple[deque[Copy], set[asyncio.Task[None]]]] = {}
         self._arrivals: dict[Copy, Arrival] = {}
         self._following: dict[Copy, asyncio.Task[None]] = {}
@@ -245,11 +252,14 @@ class Peers:
         (queue, links), batch, fresh = self._queues[address], deque[Copy](), False
         while batch or queue:
             reused = False
+            turns = self._tiny_turns if _is_tiny(batch or queue) else self._turns
             try:
                 target = address or self._schedulers.leader
-                async with self._turns, self._pool.channel(target, fresh=fresh) as channel:
+                async with turns, self._pool.channel(target, fresh=fresh) as channel:
                     reused, fresh, channel.threads = channel.reused, False, self._threads
-                    if batch := batch or _next_batch(queue, len(links)):
+                    batch = batch or _next_batch(queue, len(links))
+                    # One that has grown meanwhile waits for the other kind of turn.
+                    if batch and (turns is self._turns or _is_tiny(batch)):
                         await self._fetch_some(channel, address, batch)
             except OSError as error:
                 # The peer may have closed a pooled link as idle just as it was used.
@@ -290,6 +300,10 @@ class Peers:
             self._report(Received(batch.popleft(), address, intact))
             if not batch or size > EAGER_BYTES:
                 self._step()
+
+
+def _is_tiny(copies: deque[Copy]) -> bool:
+    return len(copies) <= BATCH_RESULTS and sum(copy.size for copy in copies) <= TINY_BYTES
 
 
 def _next_batch(queue: deque[Copy], links: int) -> deque[Copy]:
