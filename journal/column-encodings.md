@@ -37,9 +37,17 @@ A million rows, cut for 128 outputs and joined again, on one core:
 | Text with no pattern | 14.9, 13.9 | 23, 26 |
 | Random floats | 8, 8 | 7, 8 |
 
-Each byte that is left out also spares two or three copies and two checksums, about 2 ms a MB, so even
-in memory this comes out about level. The night above exchanged 4.8 GiB, waited for 9% of the time, and
-took 32 s for 49.5, in single runs on a shared disk.
+Each byte that is left out also spares copies and checksums, so even in memory this comes out level.
+These are all the runs, on four cores of a busy machine with a shared disk:
+
+| `benchmarks.joins` | Seconds, before and after | GiB exchanged |
+|---|---|---|
+| The night above, by this change alone | 49.5; 32.0. Slots wait for 9% of it | 10.3, 4.8 |
+| 16 files, which fit in memory, likewise | 9.6, 8.8; 8.2, 8.7 | 3.4, 1.5 |
+| 48 files on 4 slots and 2 GiB, from the last release to today, with [faster merges](lookup-tables.md) | 55.9, 49.4; 23.7, 22.4 | 11, 4.8 |
+
+The night's keys are numbered and its notes repeat, which suits these forms. Random numbers and free
+text gain nothing. Nearly every block is still written once: that needs more room, and so smaller merges.
 
 ## What shaped it
 
