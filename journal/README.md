@@ -23,6 +23,8 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [uploads](uploads.md) | Making `scatter` fast though it is durable | |
 | [same-as-dask](same-as-dask.md) | Three patches of Dask that changed its answers, and reading Parquet files apart exactly | |
 | [other-peoples-libraries](other-peoples-libraries.md) | Running XGBoost, LightGBM, dask-ml and xarray unchanged | |
+| [folded-layers](folded-layers.md) | A layer as one task with columns | |
+| [looping-clients](looping-clients.md) | A client that takes results one at a time | |
 
 ## The scheduler
 
@@ -70,6 +72,7 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [checkpoints](checkpoints.md) | A second copy where losing the first would cost more | |
 | [settling](settling.md) | Letting users and their hot tables settle on workers | |
 | [store](store.md) | A holder that outlasts workers | |
+| [many-small-inputs](many-small-inputs.md) | Fetching tiny inputs from hundreds of workers | |
 
 ## Joins, sorts and rechunks
 
@@ -82,6 +85,11 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [skew](skew.md) | Joining a heavy key in slices, and hashing a lookup table once | |
 | [wide-surveys](wide-surveys.md) | Surveying 300,000 sources in parts, and joining two types at once | |
 | [outliving-machines](outliving-machines.md) | Shuffles that go on while machines keep vanishing | |
+| [lookup-tables](lookup-tables.md) | Making a dataframe's lookup table and its index once | |
+| [sieves](sieves.md) | Filtering a merge's large side, exactly | |
+| [column-encodings](column-encodings.md) | Short forms for a shuffle's columns | |
+| [shared-dictionaries](shared-dictionaries.md) | Categories in a shuffle | |
+| [batches](batches.md) | Partitions that are larger than a worker | |
 
 ## Task processes
 
@@ -109,6 +117,9 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [uneven-tasks](uneven-tasks.md) | Rare heavy tasks, leaks, and workers with many slots | |
 | [tasks-that-wait](tasks-that-wait.md) | Tasks that wait for tasks | |
 | [python-versions](python-versions.md) | Which Pythons to admit | What it says of `RLIMIT_DATA`, by [waiting-for-memory](waiting-for-memory.md) |
+| [paging](paging.md) | Paging a task's own memory | |
+| [object-storage](object-storage.md) | Keeping cores busy on object storage | |
+| [imports-ahead](imports-ahead.md) | Importing libraries ahead of a new worker's tasks | |
 
 ## Second runs and effects
 
@@ -177,3 +188,4 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [where-time-goes](where-time-goes.md) | Naming the cause of a job's time | |
 | [advice-and-progress](advice-and-progress.md) | Advice and progress that follow the work | |
 | [looking-into-tasks](looking-into-tasks.md) | Stacks, profiles and logs while every slot is busy | |
+| [where-the-time-goes](where-the-time-goes.md) | Where the lake night's time goes, on 2,000 workers | |

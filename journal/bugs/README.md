@@ -6,22 +6,24 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 Worst first.
 
-- [A repeated set-up applies a change twice, or undoes a later one](repeat-runs-on-its-parents-state.md)
-- [The teardown of a plugin that tasks only read can run several times, and during a job](teardown-of-a-copy-repeats-its-effects.md)
-- [After an upgrade, a task may repeat an append that 0.5 did not see](upgrade-repeats-unseen-appends.md)
+- [Both copies of a result can be in one zone, and are lost with it](lost-zone-takes-both-copies.md)
+- [A result that passes every cap can't be read back from the store](stored-result-past-the-cap-is-unreadable.md)
 - [Threads whose page faults are not counted can pass a small cap](uncounted-threads-pass-the-cap.md)
+- [With a tied plugin, tasks that start tasks fail once every worker has one waiting](tied-plugin-fails-nested-tasks.md)
+- [With a tied plugin, a task that waits for `client.run` or another task unseen never ends](tied-plugin-holds-up-a-call.md)
 - [Shuffles in a row never end under constant losses, with little disk and no store](shuffles-with-little-room-never-end.md)
-- [A skewed merge that can't be sliced exactly must fit whole](some-skewed-merges-must-fit-whole.md)
-- [Tasks that have written a line can fail for memory, though each fits its worker alone](task-that-has-written-fails-though-it-fits.md)
-- [Tasks with side effects fail for memory beside a parent that waits over 30 s](tasks-fail-beside-a-slow-parent.md)
+- [A paged task that sweeps its memory many times neither ends nor fails soon](paged-task-crawls-and-does-not-fail.md)
 - [A loop of persists keeps every task, if its results have over 1 GiB](large-loop-keeps-every-task.md)
-- [A retry that takes several turns can repeat the old failure](sliced-retry-repeats-the-failure.md)
+- [If every worker has had SIGTERM, a script that waits for another client's task never ends](last-worker-waits-for-anothers-task.md)
 - [A task that is wrongly expected to be large never starts beside one that polls for it](guessed-need-starves-a-task.md)
+- [When most machines vanish at once, their tasks wait five minutes, even if they have no effects](pure-tasks-wait-five-minutes.md)
+- [A script that is restarted computes everything again](lost-script-repeats-the-night.md)
+- [`scatter` and `replicate` can return with both copies on one machine](late-worker-misses-a-second-copy.md)
+- [A skewed merge that can't be sliced exactly must fit whole](some-skewed-merges-must-fit-whole.md)
 - [A large inventory takes more than one policy cycle](large-inventory-takes-cycles.md)
 - [Several disks that slow down late in a shuffle hold it up](disks-that-slow-late-hide-each-other.md)
 - [Tasks with side effects that wait for each other are held up in turn](writers-that-meet-wait-in-turn.md)
 - [A large cache is filled again for every task whose key has a new prefix, and for every new client](cache-is-filled-for-every-new-name.md)
-- [The history can call a job finished though its client was told of an error](history-calls-a-failed-job-finished.md)
 
 ## Stated limits
 
@@ -88,6 +90,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A free lock that set-up made says that it is held](asking-takes-a-shared-lock.md)
 - [`client.datasets[name] = value` publishes nothing with an asynchronous client](async-datasets-store-nothing.md)
 - [An `async` plugin's tasks and connections end with its set-up](async-plugin-loses-its-loop.md)
+- [An asynchronous client's first task could run with NumPy options that the script had left](asynchronous-clients-first-task-has-old-options.md)
 - [The audit counted a process twice while it started a program](audit-counts-a-starting-program-twice.md)
 - [A child that outlived its task read other users' results](background-child-sees-other-results.md)
 - [The documented commands can make a backup without the work, or restore nothing](backup-commands-copy-the-wrong-thing.md)
@@ -101,11 +104,13 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A bag's groups arrived empty](bags-groups-arrive-empty.md)
 - [Task processes mix up their positions in a bare descriptor that is read and written](bare-descriptor-has-one-position.md)
 - [`get(batch=3)` hung on a queue of two](batch-above-maxsize-hangs.md)
+- [A merge in batches gave floats where one machine gives categories](batches-of-a-merge-lost-a-category.md)
 - [More of a user's functions ran at once than there were slots](blocked-borrowers-pass-the-slots.md)
 - [A chain of brief tasks gets a fraction of its share](brief-chain-waits.md)
 - [A stopping worker gives up its results at the first failed write](brief-disk-fault-abandons-save.md)
 - [A moment's loss of capacity fails an exchange at once](brief-shortage-fails-exchange.md)
 - [`scatter(broadcast=True)` and `replicate` sent a whole copy to every worker from one source](broadcast-enters-each-machine-many-times.md)
+- [A broadcast of integers or zeros was loaded with every item written out](broadcast-is-loaded-whole.md)
 - [A client whose own code kept the GIL lost its futures](busy-client-is-taken-for-gone.md)
 - [A holder that kept the GIL for 30 s failed those who waited](busy-holder-fails-waiters.md)
 - [A new scheduler that is never idle keeps no room for a full disk](busy-journal-has-no-ballast.md)
@@ -194,6 +199,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [256 results that can't move keep all later ones on a retiring worker](drain-stops-at-unmovable-results.md)
 - [A call to DuckDB keeps its caller's deleted variables alive](duckdb-call-keeps-deleted-variables.md)
 - [A sentinel is found only in the result that was loaded last](each-result-has-its-own-sentinel.md)
+- [A new worker's processes each keep their own copy of pandas and Dask](each-slot-keeps-its-own-libraries.md)
 - [An earlier task's signal handler let SIGTERM cut a later task's output](earlier-handler-lets-a-signal-cut-output.md)
 - [A driver's client that connects before its script is adopted outlives its run](early-driver-outlives-its-run.md)
 - [`nodes` with no name, started before its last start has exited, strands that one's results](early-nodes-strands-spill.md)
@@ -217,6 +223,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A script's Enum of dates can't reach a task](enum-of-dates-fails-to-load.md)
 - [The futures of two equal calls counted as one](equal-calls-count-as-one-future.md)
 - [Equal names were two locks](equal-names-are-two-locks.md)
+- [The error of a failed range could not be pickled](error-of-a-range-cannot-be-pickled.md)
 - [After etcd's data was lost, the standby was refused as another cluster's](etcd-lost-ends-standby.md)
 - [An outage of etcd deletes scripts' stored output](etcd-outage-deletes-output.md)
 - [After etcd was restored, an old folder could lead](etcd-restore-old-folder-leads.md)
@@ -319,9 +326,12 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A scheduler's restart fails healthy tasks that have timeouts of their own](held-task-times-out.md)
 - [A drain leaves behind an original that waits for a second run](held-up-original-is-not-handed-over.md)
 - [An original that is back is deleted if an input's second run takes over 30 s](held-up-original-is-replaced.md)
+- [The history can call a job finished though its client was told of an error](history-calls-a-failed-job-finished.md)
 - [`history` searches the wrong day for a time that has a zone but no date](history-puts-zoned-time-on-wrong-day.md)
 - [Small jobs stop for good on a full state disk](history-uses-up-the-ballast.md)
 - [A stalled scheduler cuts tasks' system calls short](holding-interrupts-system-calls.md)
+- [Partitions with many takers each got a process of their own](hot-partitions-churn-processes.md)
+- [A slowly sent shuffle piles up on the first workers to have its lookup table](hot-table-piles-up-a-shuffle.md)
 - [A spill disk that stops answering hangs every worker that reads from it](hung-disk-hangs-readers.md)
 - [A plugin that hung stopped every task, and could not be withdrawn](hung-plugin-stops-every-task.md)
 - [A task with a large input stays on a worker whose disk has hung](hung-read-keeps-its-task.md)
@@ -405,6 +415,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A restart during a long shortage of disk loses jobs' records](long-shortage-loses-jobs-records.md)
 - [One user's long task held up everyone's wide exchanges](long-task-holds-up-every-shuffle.md)
 - [A lost worker failed three times as many `once` tasks as before](long-windows-fail-more-once-tasks.md)
+- [Every task makes a lookup table again under `persist` and `to_delayed`](lookup-table-is-made-by-every-task.md)
 - [A standby that listens on another machine's loopback counts as in step](loopback-standby-takes-over.md)
 - [A looser fence lost rows](looser-fence-loses-rows.md)
 - [An error is lost with its link, and its task runs again](lost-error-runs-the-task-again.md)
@@ -490,6 +501,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task with a package fails on a worker whose spill disk has just filled](package-fails-on-a-full-spill-disk.md)
 - [An installed package that asked for the thread's id in set-up gets that id in every slot](package-keeps-set-ups-thread-id.md)
 - [A dataset could not be made again after an upgrade of pandas](pandas-upgrade-loses-datasets.md)
+- [A task that reaches a parent as it forks is not watched](parents-first-task-is-not-watched.md)
 - [A partial copy of the store counts as whole](partial-copy-of-the-store.md)
 - [A partitioned `to_parquet` on S3 repeats rows if a lost writer's rows change folders](partitioned-parquet-repeats-rows.md)
 - [A persisted collection that was passed to a task was freed before the task had run](passed-collection-is-freed-early.md)
@@ -502,6 +514,8 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Periods from Parquet became numbers](periods-from-parquet-become-numbers.md)
 - [`persist` rebuilds some collections wrongly](persist-drops-collections-own-state.md)
 - [A worker with its own process ids counted its neighbours' memory](pid-namespace-counts-neighbours.md)
+- [A task process that read footers could no longer use a client](planner-imported-first-refuses-clients.md)
+- [Quicker planning of a read changed the order of equal keys after a sort](planning-changes-a-sorts-seed.md)
 - [One user's plugin changes everyone's tasks](plugin-changes-other-users-tasks.md)
 - [A plugin that reads its table from S3 passes the cap, or stalls its worker](plugin-copies-pass-the-cap.md)
 - [A plugin that exited failed every user's tasks](plugin-exit-fails-everyones-tasks.md)
@@ -555,6 +569,8 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A released job stays "running" in the history](released-job-stays-running-in-history.md)
 - [Waits for a released future never ended](released-while-awaited.md)
 - [Tasks run the old upload of a module that the client has reloaded](reloaded-module-runs-its-old-upload.md)
+- [A sum after a maximum that was taken in pieces had other last digits](remade-maximum-changed-later-sums.md)
+- [A repeated set-up applies a change twice, or undoes a later one](repeat-runs-on-its-parents-state.md)
 - [A plugin's hooks undo finished tasks' work as processes are replaced](repeated-hooks-undo-tasks-work.md)
 - [A merge whose small side repeats a heavy key was not sliced](repeated-key-is-not-sliced.md)
 - [A plugin's logging handler or patch is applied twice](repeated-set-up-is-applied-twice.md)
@@ -601,6 +617,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Once a result is fetched, its class's methods no longer see the script's globals](result-cuts-methods-off-from-globals.md)
 - [A fetched instance does not find its objects in its class's registry](result-is-not-in-its-registry.md)
 - [A result's folder was deleted while tasks still needed it](result-owns-a-folder.md)
+- [A result that passes the cap was lost when its worker stopped](result-past-the-cap-is-not-copied.md)
 - [Fetching an instance of a script's class rewinds the class's data](result-rewinds-its-class.md)
 - [A result that owns no file is pinned to its process, and shared by its tasks](result-with-cleanup-is-pinned.md)
 - [Retiring the only worker deadlocks a task that waits for its children](retire-deadlocks-waiting-task.md)
@@ -721,6 +738,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Tasks inherited a lock that a thread of set-up held](set-up-thread-leaves-lock-held.md)
 - [A lock that set-up took makes a worker's tasks run twice](set-ups-lock-restarts-tasks.md)
 - [Settings were lost in twins](settings-are-lost-in-twins.md)
+- [Shared categories lost a zero's sign, or refused to be united](shared-dictionaries-differ.md)
 - [A task's child processes hang on a lock that set-up made](shared-lock-differs-from-pythons.md)
 - [A bag's generator runs out of memory if its items refer to one large object](shared-object-is-saved-for-each-item.md)
 - [Queues and locks followed the newest client](shared-objects-follow-the-newest-client.md)
@@ -736,6 +754,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [SIGTERM to every process of a job had a task commit part of a program's output](signal-to-a-job-cuts-a-programs-output.md)
 - [SIGTERM to the last workers killed their running tasks](sigterm-kills-running-tasks.md)
 - [SIGUSR1 reported success though the results went with a temporary spill folder](sigusr1-without-spill-dir.md)
+- [Holders that fall silent for moments keep the scheduler sending directories](silent-holders-resend-directories.md)
 - [One silent worker lets an empty folder found the cluster ahead of a restored one](silent-worker-lets-empty-folder-lead.md)
 - [The simulator excused any divergence after a rewrite](simulator-excuses-all-after-a-rewrite.md)
 - [Two simulator seeds failed with nothing wrong in the system](simulator-false-alarms.md)
@@ -751,6 +770,8 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A sliced merge was taken to differ when a larger worker made it again](sliced-merge-diverges-on-larger-worker.md)
 - [A sliced merge gave its key another type than Dask's](sliced-merge-key-becomes-objects.md)
 - [A sliced merge left labels as objects, where Dask infers their type](sliced-merge-leaves-labels-as-objects.md)
+- [A retry that takes several turns can repeat the old failure](sliced-retry-repeats-the-failure.md)
+- [Slices of a right merge kept a key's negative zero](slices-of-a-right-merge-kept-a-negative-zero.md)
 - [A sliding window was stored with every window written out](sliding-window-is-stored-whole.md)
 - [Tasks that run at once have one `current_thread().native_id`](slots-share-one-native-id.md)
 - [Tasks that run at once have one `threading.get_ident()`](slots-share-one-thread-id.md)
@@ -790,6 +811,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A stale file `restored` made a later takeover fail new work](standby-keeps-the-restored-file.md)
 - [A standby on another Python was in step, and ended every worker when it took over](standby-of-other-python-ends-workers.md)
 - [A standby without the store counts as protection, and exits at the takeover](standby-without-the-store.md)
+- [`status` called a result stored before the journal did, so a takeover could lose it](status-counts-an-unrecorded-object.md)
 - [`status` and `history` crash on a letter that the terminal's encoding lacks](status-crashes-in-other-locale.md)
 - [After a restore, `status` hides suspended tokens and counts deleted objects](status-is-untrue-after-a-restore.md)
 - [A worker that is stopped while its only peer is silent exits with last copies](stop-gives-up-on-silent-peer.md)
@@ -801,6 +823,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A stopped task cancelled the children that it had fired or published](stopped-task-cancels-fired-children.md)
 - [A worker that is stopped along with its scheduler finishes no task](stopped-worker-holds-its-task.md)
 - [A stopping worker could exit without writing its latest result](stopping-worker-skips-late-result.md)
+- [A worker that got SIGTERM never ended if its script scattered, or needed another stopping worker](stopping-worker-waits-for-itself.md)
 - [`da.store(lock=True)` lost values through two handles of one Zarr array](store-lock-dropped.md)
 - [A store's outage of 20 s loses a published dataset for good](store-outage-loses-a-dataset.md)
 - [A stored frame whose floats have gaps came back column by column](stored-frame-loses-its-gaps.md)
@@ -824,11 +847,14 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task-local class's connection keeps its instances from being fetched](task-local-connection-strands-a-result.md)
 - [A running task or script loses its own client in a cut that its lease outlasts](task-loses-its-session-in-a-cut.md)
 - [A task that rewrapped stdout sent later logs into users' files](task-rewraps-stdout.md)
+- [Tasks that have written a line can fail for memory, though each fits its worker alone](task-that-has-written-fails-though-it-fits.md)
 - [A task waits for its worker's sick disk, though a sound worker has its input too](task-waits-for-sick-disk-beside-sound-copy.md)
+- [Tasks with side effects fail for memory beside a parent that waits over 30 s](tasks-fail-beside-a-slow-parent.md)
 - [A task's flag makes the script skip its own set-up](tasks-flag-skips-scripts-set-up.md)
 - [A teardown that replaces an earlier run's output loses the old and the new](teardown-cannot-replace-its-output.md)
 - [A teardown frees a file that its program has yet to fill](teardown-frees-a-running-programs-file.md)
 - [A plugin's teardown did not run when its worker ended](teardown-never-runs.md)
+- [The teardown of a plugin that tasks only read can run several times, and during a job](teardown-of-a-copy-repeats-its-effects.md)
 - [Teardowns that write one dataset to S3 through Arrow overwrite each other's rows](teardowns-overwrite-a-dataset-in-s3.md)
 - [Teardowns that write one key through an unknown client overwrite each other's rows](teardowns-overwrite-a-key-in-another-store.md)
 - [Teardowns that write one file overwrite each other's rows](teardowns-overwrite-each-other.md)
@@ -876,6 +902,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Means and shuffled frames that 0.1 had finished could not be made again](upgrade-loses-results-of-0-1.md)
 - [An upgrade lost results that were computed from shared views](upgrade-loses-results-of-shared-views.md)
 - [An upgrade started an append again that had been cut short](upgrade-repeats-a-cut-append.md)
+- [After an upgrade, a task may repeat an append that 0.5 did not see](upgrade-repeats-unseen-appends.md)
 - [After an upgrade from 0.3, a job whose input had stayed in a process fails](upgrade-revives-stub.md)
 - [A shuffled dataset from 0.2 could not be made again](upgrade-shuffled-dataset-lost.md)
 - [After an upgrade, loading two old results stripped a script's Enum of its members](upgrade-strips-an-enum.md)
@@ -898,6 +925,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A gang that has not started fails when one of its workers is away for a moment](waiting-gang-dies-of-a-reset.md)
 - [An original that waits for a second run is taken for a delivered result](waiting-original-forbids-a-redo.md)
 - [`who_has` leaves out one of two names for a result](who-has-omits-a-second-name.md)
+- [Reading a whole object failed if another program replaced it meanwhile](whole-read-of-a-replaced-object.md)
 - [A wide frame was written to the workers' memory](wide-frame-goes-to-workers-memory.md)
 - [One gang passes a quota by more than one result](wide-gang-passes-the-quota.md)
 - [The blocks of a wide merge are made on every worker](wide-merge-is-made-on-every-worker.md)
