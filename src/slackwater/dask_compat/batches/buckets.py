@@ -24,7 +24,7 @@ WORKING_BYTES = 40  # that pandas takes for each row and key, to sort or to grou
 def too_large(rows: Any, keys: int, copies: int) -> Spooled | None:
     """These rows, if so many copies of them don't fit while they are sorted or grouped."""
     size = rows.size if type(rows) is Spooled else sizes.bytes_of(rows)
-    if copies * size + len(rows) * keys * WORKING_BYTES < sizes.room():
+    if not len(rows) or copies * size + len(rows) * keys * WORKING_BYTES < sizes.room():
         return None
     if type(rows) is Spooled:
         return rows
