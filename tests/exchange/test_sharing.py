@@ -151,3 +151,8 @@ def test_floats_of_random_small_pieces_lie_as_dask_leaves_them(seed):
     options = {"max_branch": rng.choice([2, 3, 32]), "ignore_index": rng.random() < 0.3}
     frame = frame.shuffle("k", npartitions=outputs, **options)
     check(lambda: frame, lambda part: (sharing.by_rows(part), describe(part)))
+
+
+def test_a_single_row_is_cut_whatever_the_step_of_its_range():
+    frame = pd.DataFrame({"to": [0], "u": 1.0, "v": 2.0}, pd.RangeIndex(5, 6, 2**64))
+    assert len(frames.cut(frame, "to", frame[:0], frames.DROPPED).labels) == 1

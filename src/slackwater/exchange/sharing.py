@@ -39,6 +39,8 @@ def by_rows(frame: Any) -> set[int]:
 
 def by_rows_once_taken(frame: Any) -> set[int]:
     """pandas takes rows into a block like their own only if that has no gaps, or has one row."""
+    frame = frame.copy(deep=False)
+    frame.index = pd.RangeIndex(len(frame))  # its own may have a step that `take` can't multiply
     return by_rows(frame.take([0, 0]))
 
 
