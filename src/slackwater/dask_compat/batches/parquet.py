@@ -45,6 +45,7 @@ def read_parquet(reader: Any, parts: list[Any], column: Any, are_joined: bool) -
         rows, size = map(sum, zip(*found, strict=True))
         if PEAK * size > sizes.room():
             source.row_bytes = size // rows + 1
+            source.tags = {e.file.version.path: e.file.version.tag for e in opened or ()}
             return source
         source.opened = opened
     return Handed(source.whole())
@@ -124,6 +125,7 @@ class _Parquet(File):
         found: list[Any] = []
 
         def begin(path: str, fs: Any, groups: Any, *args: Any, **options: Any) -> Any:
+            fs.invalidate_cache(path)  # this process may have listed an earlier version
             empty = self.reader.engine._read_table(path, fs, [], *args, **options)
             _check(empty.schema, options)
             filters, folders, keys = args[2:]
@@ -193,6 +195,7 @@ class _Parquet(File):
         is_local = isinstance(fs, LocalFileSystem)  # or each column has a request for each buffer
         buffer = MIB // 4 if is_local else min(2 * sizes.batch_bytes() // len(names) + 1, 4 * MIB)
         with fs.open(path, "rb", cache_type="none") as opened:
+            self.check_version(opened)
             file = pq.ParquetFile(opened, buffer_size=buffer, pre_buffer=False)
             stored = [each for each in names if each in file.schema_arrow.names]
             if not stored or not {*names} <= {*stored, *(each.name for each in folders or ())}:

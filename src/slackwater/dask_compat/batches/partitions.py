@@ -8,7 +8,7 @@ from __future__ import annotations
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
@@ -20,6 +20,7 @@ from slackwater.exchange import sharing
 from slackwater.exchange.columns import same_dtype
 from slackwater.exchange.notes import is_spaced, unspaced
 from slackwater.exchange.slices import are_alike
+from slackwater.objects import is_plain_s3
 from slackwater.serialization import deserialize, serialize
 from slackwater.task import worker
 
@@ -64,6 +65,7 @@ class File(Partition):
     """One that has yet to be read, and so is small to store."""
 
     column: Any  # that is taken from its frame, if it is a series
+    tags: dict[str, str] = field(default_factory=dict, kw_only=True)  # S3's ETags, by path
 
     @abstractmethod
     def frames(self) -> Iterator[Any]: ...
@@ -79,6 +81,15 @@ class File(Partition):
 
     def chosen(self, frame: Any) -> Any:
         return frame if self.column is None else frame[self.column]
+
+    def check_version(self, opened: Any) -> None:
+        """s3fs holds an open file to one version. This holds every pass to the same one."""
+        if is_plain_s3(getattr(opened, "fs", None)):
+            from slackwater.objects.ranges import Replaced
+
+            tag = opened.details.get("ETag", "")
+            if self.tags.setdefault(opened.path, tag) != tag:
+                raise Replaced(opened.path, self.tags[opened.path])
 
 
 @dataclass(slots=True)

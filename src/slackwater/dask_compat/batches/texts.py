@@ -90,11 +90,13 @@ class _Csv(File):
                 yield self.read(b"", reader=lambda *_, chunk=chunk, **__: chunk)
 
     def _parsed(self, block: bytes, options: dict[str, Any], rows: int) -> Iterator[Any]:
-        file = io.BytesIO(block) if type(self.text) is bytes else _reopened(self.text, "rb")
+        file: Any = io.BytesIO(block) if type(self.text) is bytes else _reopened(self.text, "rb")
         with (
             file as opened,
             self.read.keywords["reader"](opened, chunksize=rows, **options) as each,
         ):
+            if type(self.text) is not bytes:
+                self.check_version(file.fobjects[0])
             yield from each
 
     def _chunks(self, block: bytes, options: dict[str, Any]) -> Iterator[Any]:
@@ -220,7 +222,8 @@ class _Json(File):
 
     def _frames(self) -> Iterator[Any]:
         has_given = is_spoilt = False
-        with copy.copy(self.file) as file:
+        with (named := copy.copy(self.file)) as file:
+            self.check_version(named.fobjects[0])
             while lines := file.readlines(max(sizes.batch_bytes() // 4, 1)):
                 if not (lines := [each for each in lines if not each.isspace()]):
                     continue
