@@ -157,6 +157,48 @@ def test_a_task_with_a_large_input_leaves_a_hung_disk(fleet):
     assert checksum.result(35) == zlib.crc32(b"x" * (130 << 20))
 
 
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="journal/bugs/paged-task-hides-a-hung-disk.md"
+)
+def test_a_paged_task_leaves_a_hung_disk_that_nothing_else_uses(fleet):
+    def grow():
+        size = len(b"x" * (300 << 20))
+        while "SICK_DISK" in os.environ:  # for a page fault, which the stand-in can't hold up
+            disk.with_name("paged").mkdir(exist_ok=True)
+            time.sleep(0.05)
+        return size
+
+    (disk := fleet.folder / "disk").touch()
+    healthy = dict(fleet.environment)
+    fleet.environment["PYTHONPATH"] += os.pathsep + str(TESTS / "cluster" / "sick_disk")
+    fleet.environment["SICK_DISK"] = str(disk)
+    task = fleet.start(1, cap="256MiB").submit(grow)
+    eventually(disk.with_name("paged").exists)
+    disk.write_text("stuck")
+    fleet.environment = healthy
+    fleet.worker("w1", cap="512MiB", machine=1)
+    try:
+        assert task.result(35) == 300 << 20
+    finally:
+        disk.write_text("")
+        task.cancel()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/spools-pass-the-spill-limit.md"
+)
+def test_spools_keep_to_the_spill_limit(fleet):
+    def spool_batches():
+        from slackwater.dask_compat.batches.spool import Spool
+
+        spool = Spool()
+        numbers = [spool.add(bytes(4 << 20)) for _ in range(32)]
+        return sum(map(len, spool.read(numbers))) * spool.is_on_disk
+
+    task = fleet.start(1, cap="512MiB", flags=["--spill-limit=32MiB"]).submit(spool_batches)
+    assert task.exception(60) or task.result() <= 32 << 20
+
+
 HUNG_DISK = """
 import os, time
 

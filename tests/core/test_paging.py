@@ -130,6 +130,16 @@ def test_a_task_that_crawls_through_many_sweeps_fails_within_two_minutes():
     assert node.take(Erred)
 
 
+@pytest.mark.parametrize("signal", [Signal.READS_HUNG, Signal.WRITES_HUNG])
+@pytest.mark.parametrize("once", [False, True])
+def test_a_paged_task_leaves_a_hung_disk_if_it_may_run_again(signal, once):
+    node = Pages()
+    node.run(1, once=once), node.outgrows()
+    assert node.window() and not node.take(End)
+    node.tell(signal)
+    assert bool(node.take(End)) != once
+
+
 def test_faults_stay_large_while_its_children_page_too():
     node = Pages()
     node.run(1), node.outgrows()
