@@ -117,6 +117,13 @@ def test_inputs_that_cannot_fit_together_are_paged(full):
     assert full.on("0", lambda it: all(map(chores.is_block, it.values(), it)), blocks).result()
 
 
+def test_inputs_that_fit_on_no_disk_either_are_refused():
+    with Rig(2, spill_limit=224 * MIB) as rig:
+        blocks = rig.fill("1", 288, each=32)
+        with pytest.raises(TaskMemoryError, match=r"288 MiB of inputs.*256 MiB"):
+            rig.on("0", len, list(blocks.values())).result(60)
+
+
 def test_slots_share_an_input_and_compete_for_grants(tmp_path):
     with Rig(1, slots=3, spill_limit=SPILL_LIMIT) as rig:
         kept = rig.fill("0", 208, each=16)
@@ -163,4 +170,7 @@ def test_results_that_leave_memory_hide_none_of_a_tasks_shared_memory():
     with Rig(1, cap=640 * MIB) as rig:
         kept = [rig.on("0", chores.make, "bytes", 64 + index) for index in range(6)]
         wait(kept)
-        assert rig.on("0", chores.in_shared_and_private_memory, 350).result() == 350 * MIB
+        task = rig.on("0", chores.in_shared_and_private_memory, 350)
+        assert task.result() == 350 * MIB
+        (explanation,) = rig.client.ask("explain", name=task.key)
+        assert "page" in [each["action"] for each in explanation["decisions"]]  # both were counted

@@ -1,6 +1,7 @@
 """Nothing that a task starts or writes escapes its node's accounts."""
 
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -133,8 +134,9 @@ def test_room_is_reserved_for_many_threads_before_they_can_fill_it():
 
 @pytest.mark.parametrize("mark", ["repeatable", "once", None])
 @pytest.mark.filterwarnings("ignore:a task was stopped")
-def test_of_two_tasks_that_fit_only_one_at_a_time(tmp_path, mark):
-    """One starts again if its effect may be repeated, and is otherwise paged."""
+@pytest.mark.parametrize("has_disk", [True, False])
+def test_of_two_tasks_that_fit_only_one_at_a_time(tmp_path, mark, has_disk):
+    """One starts again if its effect may be repeated, and is otherwise paged, or else fails."""
     (ledger := tmp_path / "ledger").touch()
 
     def grow(name):
@@ -147,8 +149,16 @@ def test_of_two_tasks_that_fit_only_one_at_a_time(tmp_path, mark):
             time.sleep(0.01)
         return len(kept + [b"x" * MIB for _ in range(70)])
 
-    with Rig(1, slots=2) as rig, dask.annotate(**{mark: True} if mark else {}):
+    limit = {} if has_disk else {"spill_limit": MIB}
+    with Rig(1, slots=2, **limit) as rig, dask.annotate(**{mark: True} if mark else {}):
         tasks = [rig.client.submit(lambda: grow("a")), rig.client.submit(lambda: 0 + grow("b"))]
-        assert [each.result(120) for each in tasks] == [160, 160]
+        errors = [each.exception(120) for each in tasks]
+        assert all(each.result() == 160 for each in tasks if each.status == "finished")
+    if has_disk or mark == "repeatable":
+        assert errors == [None, None]
+    else:
+        (error,) = filter(None, errors)
+        why = "only once" if mark else "had written a file"
+        assert re.search(f"did not fit beside.*{why}.*resources", str(error))
     lines = ledger.read_text().split()
     assert set(lines) == {"a", "b"} and len(lines) == (3 if mark == "repeatable" else 2)

@@ -52,7 +52,7 @@ def test_a_repeat_does_not_clear_the_output_folder(fleet, by_program):
 
     (out := fleet.folder / "out").mkdir()
     (out / "old").touch()
-    in_older_process(fleet.start(1), clear, (out / "a").touch)
+    assert in_older_process(fleet.start(1), clear, (out / "a").touch) is None
     assert os.listdir(out) == ["a"]
 
 
