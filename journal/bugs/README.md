@@ -7,12 +7,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 Worst first.
 
 - [Both copies of a result can be in one zone, and are lost with it](lost-zone-takes-both-copies.md)
-- [A result that passes every cap can't be read back from the store](stored-result-past-the-cap-is-unreadable.md)
 - [Threads whose page faults are not counted can pass a small cap](uncounted-threads-pass-the-cap.md)
 - [With a tied plugin, tasks that start tasks fail once every worker has one waiting](tied-plugin-fails-nested-tasks.md)
 - [With a tied plugin, a task that waits for `client.run` or another task unseen never ends](tied-plugin-holds-up-a-call.md)
 - [Shuffles in a row never end under constant losses, with little disk and no store](shuffles-with-little-room-never-end.md)
 - [A paged task that sweeps its memory many times neither ends nor fails soon](paged-task-crawls-and-does-not-fail.md)
+- [A paged task waits for ever on a hung disk that nothing else uses](paged-task-hides-a-hung-disk.md)
+- [Batches that wait on disk are not held to `spill_limit`](spools-pass-the-spill-limit.md)
 - [A loop of persists keeps every task, if its results have over 1 GiB](large-loop-keeps-every-task.md)
 - [If every worker has had SIGTERM, a script that waits for another client's task never ends](last-worker-waits-for-anothers-task.md)
 - [A task that is wrongly expected to be large never starts beside one that polls for it](guessed-need-starves-a-task.md)
@@ -213,6 +214,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An edit deep in a large object that a teardown only closes is lost](edits-that-closing-would-save-are-lost.md)
 - [After etcd is restored, a leader's empty folder hides a standby that joined late](empty-folder-hides-later-standby.md)
 - [A fault run excused an empty frame that was made again in other bytes](empty-frame-diverges.md)
+- [An empty partition with large categories could not be sorted](empty-partition-is-sorted-on-disk.md)
 - [A single CSV lacked its byte order mark](empty-partition-loses-byte-order-mark.md)
 - [An empty standby could found the cluster, ahead of the folder with the data](empty-standby-founds-cluster.md)
 - [After a scheduler's restart, a lost result waits for a silent worker that never had any](empty-worker-is-awaited-after-restart.md)
@@ -760,6 +762,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Two simulator seeds failed with nothing wrong in the system](simulator-false-alarms.md)
 - [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
 - [`to_csv(single_file=True)` repeated rows after a lost worker](single-csv-repeats-rows.md)
+- [A shuffle failed on a single row whose range has a step of over 64 bits](single-row-of-a-wide-range-overflows.md)
 - [Single rows that Dask joins in several steps may lie another way after an exchange](single-rows-joined-in-steps.md)
 - [`--history-age=6M` keeps six minutes of history](six-months-read-as-minutes.md)
 - [A skewed join against a table's index was not sliced](skewed-join-does-not-fit.md)
@@ -828,9 +831,11 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A store's outage of 20 s loses a published dataset for good](store-outage-loses-a-dataset.md)
 - [A stored frame whose floats have gaps came back column by column](stored-frame-loses-its-gaps.md)
 - [A plugin's teardown writes a replaced process's rows to a copy of its file](stored-plugin-writes-to-memory.md)
+- [A result that passes every cap could not be read back from the store](stored-result-past-the-cap-is-unreadable.md)
 - [A stored set may iterate in another order than on one machine](stored-set-changes-order.md)
 - [In a spill storm a hot result was dropped to one machine](storm-drops-hot-result-to-one-machine.md)
 - [After a restart, two tasks use a resource that there is one of](stray-run-holds-no-resources.md)
+- [An object that was streamed in batches could mix two versions](streamed-object-mixes-versions.md)
 - [Sums over a stored view differed from one machine's in their last bits](strided-sums-differ.md)
 - [A stuck task held back the finished tasks of its tile, and could not be cancelled](stuck-member-holds-finished-ones.md)
 - [A scheduler restart or a reset connection ends an Optuna study that is kept in a database](study-in-a-database-fails-mid-call.md)

@@ -124,8 +124,17 @@ def test_output_cannot_drive_a_terminal(user, monkeypatch):
     assert user.run("logs", "-f", job)[1].decode() == "\\x1b[2Jé\\xff\t\n"
 
 
-def test_a_script_past_the_cap_fails_and_says_so(user):
-    status, _, error = user.outcome(user.submit("x = [b'x' * 2**24 for _ in range(64)]"))
+LARGE = "print(sum(each.count(b'x') for each in [b'x' * 2**24 for _ in range(64)]))"
+
+
+def test_a_script_past_the_cap_is_paged(user):
+    status, out, _ = user.outcome(user.submit(LARGE))
+    assert (status, int(out)) == (0, 2**30)
+
+
+def test_a_script_past_the_cap_and_the_disk_fails_and_says_so(owner, fleet):
+    fleet.start(workers=1, cap="384MiB", flags=["--spill-limit=64MiB"])
+    status, _, error = owner.outcome(owner.submit(LARGE))
     assert status == 125 and "cap of 384 MiB" in error
 
 

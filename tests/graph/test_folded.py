@@ -1,5 +1,6 @@
 """A folded layer gives the tasks that its partitions would have had one by one."""
 
+import contextlib
 import copy
 import os
 import pickle
@@ -9,7 +10,6 @@ from collections import Counter
 import dask
 import dask.array as da
 import dask.dataframe as dd
-import distributed  # noqa: F401 (Arrow's reader would import it while settings are changed)
 import numpy as np
 import pandas as pd
 import pytest
@@ -27,6 +27,9 @@ from slackwater.graph.batch import MissingKey
 from slackwater.graph.encoding import Encoder
 from slackwater.graph.topology import Topology
 from slackwater.graph.updates import LISTED_AFTER
+
+with contextlib.suppress(ImportError):  # Arrow's reader would import it while settings are changed
+    import distributed  # noqa: F401
 
 FILES = 7
 

@@ -1,28 +1,30 @@
-"""Only a wait of one of Dask's readers, with none of the user's code around it, lends a slot."""
+"""Only a wait of one of Dask's readers or writers, with no code of the user's, lends a slot."""
 
 from types import SimpleNamespace
 
 import pytest
 
-from slackwater.task.readers import is_reading
+from slackwater.task.readers import Role, role_of
 
 READER, WAIT = "dask.array.core:getter", "fsspec.asyn:sync"
 
 
 @pytest.mark.parametrize(
-    ("calls", "waits_itself", "lends"),
+    ("calls", "waits_itself", "role"),
     [
-        ([READER, WAIT], True, True),
-        ([READER, "pyarrow.dataset:to_table"], False, True),
-        ([READER, "numpy:asarray"], False, False),
-        (["dask.array.core:load_store_chunk", WAIT], True, False),
-        (["__main__:load", READER, WAIT], True, False),
-        ([READER, "__main__:__getitem__", WAIT], True, False),
+        ([READER, WAIT], True, Role.READER),
+        ([READER, "pyarrow.dataset:to_table"], False, Role.READER),
+        ([READER, "numpy:asarray"], False, None),
+        (["dask.array.core:load_store_chunk", WAIT], True, Role.ARRAY_WRITER),
+        (["__main__:save", "dask.array.core:load_store_chunk", WAIT], True, None),
+        (["__main__:load", READER, WAIT], True, None),
+        ([READER, "__main__:__getitem__", WAIT], True, None),
     ],
 )
-def test_whose_wait_it_is(calls, waits_itself, lends):
+def test_whose_wait_it_is(calls, waits_itself, role):
     frame = None
     for module, name in (each.split(":") for each in ["slackwater.task.execution:run", *calls]):
         code = SimpleNamespace(co_name=name)
         frame = SimpleNamespace(f_globals={"__name__": module}, f_code=code, f_back=frame)
-    assert is_reading(frame, waits_itself) == lends
+        frame.f_locals = {}
+    assert role_of(frame, waits_itself) is role

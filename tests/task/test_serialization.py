@@ -59,7 +59,7 @@ def test_arrays_come_back_equal_and_writable(name, nested):
     copy = round_trip([array])[0] if nested else round_trip(array)
     assert (copy.dtype, copy.shape) == (array.dtype, array.shape)
     assert np.array_equal(copy, array)
-    assert copy.flags.writeable
+    assert copy.flags.writeable == (name != "broadcast")  # which NumPy makes read-only
     assert serialize(array).tobytes() == serialize(ARRAYS[name]).tobytes()
 
 
