@@ -4,7 +4,7 @@ import zlib
 
 import pytest
 
-from slackwater import TaskMemoryError, wait
+from slackwater import wait
 from tests.cluster.paged_work import MIB, noise
 from tests.deploy.processes import eventually
 
@@ -25,11 +25,6 @@ def test_another_worker_takes_a_copy(fleet, is_stopped):
     assert client.submit(zlib.crc32, large, pure=False).result(120) == expected
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=TaskMemoryError,
-    reason="journal/bugs/stored-result-past-the-cap-is-unreadable.md",
-)
 def test_it_is_read_back_from_the_store(fleet):
     client = fleet.start(1, f"--store={fleet.folder / 'store'}", cap=CAP)
     client.publish_dataset(large=(large := client.submit(noise, SIZE, 1)))

@@ -239,10 +239,7 @@ class Endings:
 
     def read_from_disk(self, task: Task) -> bool:
         """Has a task load its inputs straight from the disk, and be paged, if that can be done."""
-        store, disk = self._store, self._store.disk
-        if any(each.key == store.too_large_to_fetch for each in task.stored):
-            store.too_large_to_fetch = 0
-            return False
+        disk = self._store.disk
         if not disk.takes_pages or disk.room < sum(each.size for each in task.stored):
             return False
         task.from_disk, task.stepwise, task.fits_card, task.reused = True, False, False, []

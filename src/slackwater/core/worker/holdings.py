@@ -82,7 +82,6 @@ class Holdings:
         self.disk = Disk(disk_limit, self.effects)
         self.last_number = 0
         self.doubted: list[Copy] = []  # to be checked, as a task crashed that read them from disk
-        self.too_large_to_fetch = 0  # the latest key that only the store had, and memory can't hold
 
     def has(self, copy: Copy) -> bool:
         """False once it has been deleted or replaced."""

@@ -8,7 +8,6 @@ from slackwater.core.worker.effects import GATHER_WINDOW, Busy, Copy, Fetch, Fil
 from slackwater.core.worker.extents import MOST_PACKED
 from slackwater.core.worker.spilling import LEAST_COMING, Spilling
 from slackwater.protocol import workers as link
-from slackwater.protocol.store import IN_STORE
 from slackwater.protocol.tasks import Input
 
 HEAP_SHARE = 16  # the heap can't be spilled, so past this fraction of the cap it takes no results
@@ -149,10 +148,7 @@ class Store(Spilling):
             copy = next((e for e in self.displaced[source.key] if e.busy is Busy.LOCATING), copy)
         if copy is None or not (copy.busy is Busy.LOCATING or copy.source):
             return
-        is_stored = bool(copy.window and source.address and source.address.startswith(IN_STORE))
-        if is_stored:  # from which it can be read only into memory
-            self.too_large_to_fetch = copy.key
-        if source.address is None or is_stored:
+        if source.address is None:
             if copy.busy is Busy.FETCHING:
                 self.effects.append(Fetch(copy, None))
             self.delete(copy)

@@ -25,6 +25,7 @@ from slackwater.runtime.porter_process import PART_BYTES
 from slackwater.runtime.serving import Errands
 from slackwater.runtime.worker.arena import Arena
 from slackwater.runtime.worker.spill.file import SpillFile
+from slackwater.runtime.worker.transfer.appending import Appending
 
 log = logging.getLogger(__name__)
 
@@ -145,13 +146,30 @@ class Depositing:
 
     async def _fetch(self, copy: Copy, address: str) -> None:
         wanted = Object(address.removeprefix(IN_STORE), copy.true_key, copy.size, copy.checksum)
-        intact = False
+        intact, disk_error = False, ""
         try:
             self._check_room()
-            await self._porter.read_into(wanted, self._arena.view(copy.offset, copy.size))
-            intact = True
+            if copy.window:
+                disk_error = await self._read_to_disk(wanted, copy)
+            else:
+                await self._porter.read_into(wanted, self._arena.view(copy.offset, copy.size))
+            intact = not disk_error
         except OSError as error:
             if self._said != reason(error):
                 self._said = reason(error)
                 log.warning("can't read from the store, so the scheduler will: %s", self._said)
-        self._act_on(Received(copy, address, intact))
+        self._act_on(Received(copy, address, intact, disk_error))
+
+    async def _read_to_disk(self, wanted: Object, copy: Copy) -> str:
+        """Returns the disk's error, if any. However it ends, nothing is still being written."""
+        file = Appending(self._spill, copy)
+        try:
+            async with contextlib.aclosing(self._porter.stream(wanted)) as pieces:
+                async for piece in pieces:
+                    await file.add(piece)
+                    if file.error:
+                        break
+            await file.finish()
+        finally:
+            await file.settle()
+        return file.error
