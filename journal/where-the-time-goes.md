@@ -67,6 +67,11 @@ Each is one run, with 24 files a worker.
 | 256 | `ef9ed812`: one index, ranged reads, folded layers | 61 | 15.3 | Slots waited for their uploads |
 | 2,000 on 320 cores, files of 20,000 rows | `ba303bbc` | 132 | 7.5 | `to_delayed` cost the client 35 s |
 
+On one machine, a night of this shape with 128 files in SeaweedFS took **21.8, 19.6 and 22.8 s** at
+`d8b2dc0c`, on 16 cores with four workers of 2 GiB. In turn with those, 0.5 took 118, 114 and 92, on a host that
+was short of cores: on a quiet one it has taken 81. The limit there is 9. Workers use 184 to 234
+core-seconds and the S3 server 55 on the same cores, so that night is now bound by CPU.
+
 Dask asks for each file's checksum, and s3fs answers each by scanning its cached listing. That took
 2.3 s for 2,000 objects and 15.7 for 8,000. No earlier run had listed a real bucket at width.
 
@@ -78,3 +83,5 @@ client alone at full width would have shown the scan in a minute, on one core.
 In order of seconds: the two tails (36), the gathers of many small pieces (20), the scheduler's one core
 while 2,000 workers report (about 10), and the broadcast (8). With all of those gone the night would take
 about 45 s, which is the workers' own 39 and the start. Twice the limit needs less CPU for each file too.
+
+Tiny fetches [now open more links](many-small-inputs.md). That has not been timed on the fleet.

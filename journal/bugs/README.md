@@ -526,6 +526,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A power cut could lose a state folder whose parents were new](power-cut-loses-new-folder.md)
 - [A preload script was skipped if its name was taken](preload-script-never-runs.md)
 - [What tasks print during a scheduler's restart vanishes](prints-vanish-in-a-restart.md)
+- [A process that kept partitions loaded was replaced for having its own NumPy](process-with-values-is-replaced-for-its-libraries.md)
 - [A program with its own `/proc` printed a loader error, and ran without the gate](programs-get-the-gate-through-proc.md)
 - [A job's progress falls back when a slower stage begins](progress-falls-back.md)
 - [A future that a dataset holds twice comes back as two that are not equal](published-future-loses-its-identity.md)
