@@ -12,6 +12,7 @@ import pytest
 from slackwater import Event, as_completed, get_client, wait
 from slackwater.client import executor, waiting
 from slackwater.graph.gathering import Gathering
+from tests.deploy.processes import eventually
 
 FRAME = pd.DataFrame({"n": range(100), "text": [f"t{each % 7}" for each in range(100)]})
 
@@ -63,7 +64,7 @@ def test_leaving_the_loop_lets_go_of_the_rest_but_not_of_the_users_own(client, a
         batches = client.iter_batches(collection)
         next(batches)
         batches.close()
-    assert len(client.futures) == before
+    eventually(lambda: len(client.futures) == before)  # a fetch that is under way ends first
     assert client.compute(kept.n.sum()).result() == FRAME.n.sum()
 
 

@@ -8,7 +8,7 @@ from tests.objects.store import Store
 s3fs = pytest.importorskip("s3fs")
 
 
-@pytest.fixture(scope="package", autouse=True)
+@pytest.fixture(scope="module", autouse=True)
 def cheap_clients():
     """Each test has a client of its own, which would read S3's models and the certificates."""
     import botocore.session

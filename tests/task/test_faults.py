@@ -63,7 +63,10 @@ def in_a_program(path, threads):
 
 def is_asleep(root):
     threads = (each for pid in process_tree(root) for each in Path(f"/proc/{pid}/task").iterdir())
-    return all(") S " in (each / "stat").read_text() for each in threads)
+    try:
+        return all(") S " in (each / "stat").read_text() for each in threads)
+    except (FileNotFoundError, ProcessLookupError):  # one has just ended, so it was awake
+        return False
 
 
 @pytest.fixture
