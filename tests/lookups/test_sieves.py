@@ -70,11 +70,22 @@ def test_few_rows_are_sent_that_match_nothing(kind, fuse, monkeypatch):
     assert [count < 400 for count in sorted(sent)] == [True] * 16 + [False] * 16
 
 
-def test_keys_that_would_not_fit_make_no_sieve(monkeypatch):
-    frame = pd.DataFrame({"k": np.arange(1000)})
-    monkeypatch.setattr(sieves, "memory_limit", lambda: 100_000)
-    assert sieves.sieve_of(*[sieves.hashes_of(frame, "k", 4)] * 4) is not None
-    assert sieves.sieve_of(*[sieves.hashes_of(frame, "k", 5)] * 5) is None
+@pytest.mark.parametrize(("count", "is_made"), [(4, True), (5, False)])
+def test_keys_that_would_not_fit_make_no_sieve(count, is_made, monkeypatch):
+    """The client decides, or a sieve that is made again could pass other rows."""
+
+    def keys(_):
+        return pd.DataFrame({"k": np.arange(1000)})
+
+    def build():
+        large, small = (dd.from_map(keys, range(each)) for each in (32, count))
+        return large.merge(small, on="k", broadcast=False)
+
+    made, sieve_of = [], sieves.sieve_of
+    monkeypatch.setattr(sifting, "LEAST_CAP", 100_000)
+    monkeypatch.setattr(sieves, "sieve_of", lambda *a: made.append(sieve_of(*a)) or made[-1])
+    parts(build, 1)
+    assert [each is not None for each in made] == [is_made]
 
 
 @pytest.mark.parametrize("seed", SEEDS[:6])

@@ -27,6 +27,12 @@ def slot_memory() -> int:
     return _size()[3]
 
 
+def worker_memory() -> int:
+    """At most the workers' mean cap, likewise."""
+    workers, _, count, memory = _size()
+    return memory * count // max(workers, 1)
+
+
 def _size() -> list[int]:
     client: Any = getattr(_scheduler(), "__self__", None)
     return client.ask("size") if runs_exchanges(client) and hasattr(client, "ask") else [0] * 4

@@ -14,10 +14,8 @@ import pandas as pd
 from slackwater.exchange import sharing
 from slackwater.exchange.keys import UnlikeKeysError, Words, keys_of, roughly
 from slackwater.exchange.native import call
-from slackwater.task.worker import memory_limit
 
 KEYS_A_WORD = 6  # with which about one row in 60 passes wrongly
-MOST_HASHES = 1 / 6  # of the cap, for the task that takes them all
 SAMPLED = 2048  # rows
 MOST_PASSING = 0.75  # of those: more are sent sooner than they are copied
 SPARE_ROWS = 2
@@ -43,12 +41,9 @@ class Sieve:
         return passes
 
 
-def hashes_of(frame: Any, labels: Any, partitions: int) -> Hashes | None:
+def hashes_of(frame: Any, labels: Any, most_rows: int) -> Hashes | None:
     """Of one of the small side's partitions. None if there can be no sieve."""
-    if (
-        type(frame) is not pd.DataFrame
-        or 4 * len(frame) * partitions > MOST_HASHES * memory_limit()
-    ):
+    if type(frame) is not pd.DataFrame or len(frame) > most_rows:
         return None
     try:
         return _hashes(keys_of(frame, labels))

@@ -15,6 +15,7 @@ from dask.task_spec import Task, TaskRef
 from dask.tokenize import tokenize
 from pandas import __version__ as pandas_version
 
+from slackwater.config.limits import MIB
 from slackwater.dask_compat.exchanges import switch
 from slackwater.dask_compat.exchanges.indexes import are_columns
 from slackwater.dask_compat.expansion.folded import item
@@ -24,6 +25,8 @@ from slackwater.dask_compat.lookups.exprs import Constant, changed, new
 
 LEAST_RATIO = 4  # of the sides' partitions
 LEAST_UNSIFTED = 16  # partitions: with fewer takers of an input, `graph.fusion` ends their chains
+CAP_A_KEY = 24  # bytes, so that the task which takes all the hashes needs a sixth of a cap
+LEAST_CAP = 256 * MIB  # which is assumed while there are no workers
 # Before, the order of an inner merge depended on the rows that it dropped, and `concat` on values.
 IS_EXACT = tuple(map(int, pandas_version.split(".")[:2])) >= (3, 1)
 _DROPPED = {"inner": (0, 1), "leftsemi": (0,), "left": (1,), "right": (0,)}  # sides, if unmatched
@@ -33,13 +36,13 @@ Files = list[list[Any]]
 
 
 class Sieve(Constant):
-    """Its second partition is None."""
+    """Its second partition is None. So is its first past `most_keys`, on whichever worker."""
 
-    _parameters: ClassVar[list[str]] = ["frame", "labels"]
+    _parameters: ClassVar[list[str]] = ["frame", "labels", "most_keys"]
 
     @cached_property
     def _name(self) -> str:
-        return f"sieve-{tokenize(self.frame._name, self.labels)}"
+        return f"sieve-{tokenize(self.frame._name, *self.operands[1:])}"
 
     def _layer(self) -> Layer:
         return self._of(self.frame.__dask_keys__())
@@ -49,7 +52,7 @@ class Sieve(Constant):
         return self._of(list(chain.from_iterable(files))), []
 
     def _of(self, keys: list[Any]) -> Layer:
-        name, given = self._name, (self.labels, len(keys))
+        name, given = self._name, (self.labels, self.most_keys // len(keys))
         parts = [
             Task((f"hashes-{name}", *k[1:]), sieves.hashes_of, TaskRef(k), *given) for k in keys
         ]
@@ -129,7 +132,8 @@ def _large_and_small(merge: Any) -> tuple[Any, Any, Any] | None:
         large, small = sides[at].frame.frame, sides[1 - at].frame.frame
         is_large = merge.npartitions == large.npartitions >= LEAST_RATIO * small.npartitions
         if is_large and large.npartitions >= 2 * LEAST_UNSIFTED and _are_apart(large, small):
-            return sides[at], on[at], new(Sieve, small, on[1 - at])
+            most_keys = max(switch.worker_memory(), LEAST_CAP) // CAP_A_KEY
+            return sides[at], on[at], new(Sieve, small, on[1 - at], most_keys)
     return None
 
 
