@@ -65,9 +65,11 @@ def test_a_state_folder_that_is_typed_with_a_slash(fleet):
 def test_nothing_is_acknowledged_into_a_folder_that_is_gone(fleet):
     """The state folder is replaced by a copy while its scheduler runs."""
     client = fleet.start(workers=0)
+    fleet.freeze("scheduler")  # or a file that it makes meanwhile would fail these three
     shutil.copytree(fleet.state, copy := fleet.folder / "copy")
     shutil.rmtree(fleet.state)
     copy.rename(fleet.state)
+    fleet.thaw("scheduler")
     acknowledged = False
     with contextlib.suppress(TimeoutError, ClusterError):
         Variable("model", client=client).set(1, timeout=10)

@@ -175,14 +175,11 @@ def test_one_users_clients_share_one_turn_to_submit(play, monkeypatch):
 
 def test_a_leader_that_may_have_been_replaced_refuses_no_one_for_good(play):
     async def story(running):
-        doubtful = SimpleNamespace(is_certain=False, address="a:1", view=lambda: Standbys([], []))
-        doubtful.doubt = ""
-        running.scheduler._leading = doubtful
+        leading.is_certain = False
         channel = await running.call(clients.ClientHello(1, "ann"), user_token(TOKEN, 5))
         assert not (await expect(channel, Rejected)).final
-        running.scheduler._leading = None
 
-    play(story)
+    play(story, leading := leader_without_a_disk())
 
 
 def test_a_leader_that_stops_marks_nothing_after_its_standbys_links_close(tmp_path, monkeypatch):
