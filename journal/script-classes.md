@@ -98,3 +98,22 @@ For a dataclass with three methods and a global dict of 50 entries, on one slot,
 | Takes one and returns one | 2,417 | 2,572 to 2,639 |
 | One `submit` on its future | 783 | 1,152 |
 | Gathering one | 431 | 735 |
+
+## A class that reads a large table
+
+Each `submit` that may reach such a class hashes its table, to see an edit. With a dict of 100,000 short lists, that took a client
+1,091 ms a call and the cluster 138, on a busy machine where one pickle of the dict took 91. Watching for writes was ruled out, since
+Python has no hook for a list's. `marshal` is fast, but writes an array as bare bytes, and never ends on shared parts. The native walk
+that compares results already handles both, so `serialization/plain_data.py` now gives it every large plain container. The same call
+takes 10 ms and 9, against a pickle's 49.
+
+| 100,000 of, in ms of CPU | Pickle | Walk in Python | Native |
+|---|---|---|---|
+| Short lists in a dict | 43 | 791 | 6 |
+| Dataclasses in a dict | 194 | 2,476 | 27 |
+| Named tuples | 142 | 661 | 21 |
+| Small sets in a dict | 18 | 648 | 62 |
+| Words in a set | 24 | 134 | 73 |
+
+Hashing each member of a set apart was slower than before (196 and 745 ms), so sets of text or of integers are sorted. Trying the
+native walk at every small container would be quadratic where many of them hold one table, so only roots and large ones are tried.

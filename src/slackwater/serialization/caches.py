@@ -144,6 +144,12 @@ def _traits_of(kind: Any) -> _Traits:
     return found
 
 
+def may_be_in(kind: type) -> bool:
+    """Whether its instances can hold caches."""
+    cached, _, notes, is_installed, _ = _traits_of(kind)
+    return bool(cached or notes or is_installed or _DATA.keys() & canonical.names_of(kind))
+
+
 def is_of_pandas(kind: type) -> bool:
     return str(kind.__module__).startswith("pandas")
 

@@ -18,11 +18,14 @@ from typing import Any
 
 from xxhash import xxh3_64, xxh3_64_digest
 
+from slackwater.serialization import plain_data
 from slackwater.serialization.tables import SCALARS
 from slackwater.system.imports import imported
 
 _WITHOUT_REFERENCES = 2  # a version of marshal's format
 _ITEMS_AT_ONCE = 4096
+_CONTAINERS = dict, list, tuple, set, frozenset, deque
+_MANY = 1024  # items
 _SHORT = 256  # characters or bytes
 _LONG = _SHORT * _ITEMS_AT_ONCE
 
@@ -123,7 +126,10 @@ def _digest(value: Any, met: _Met) -> bytes:
         return _digest_of_code(value)
     if id(value) not in met:
         met[id(value)] = value, b""  # for when it is within itself
-        parts = [type(value).__name__.encode(), *_parts(value, met)]
+        # Not for each small part too, as all of those might hold one large table.
+        is_worth_it = len(met) == 1 or (isinstance(value, _CONTAINERS) and len(value) >= _MANY)
+        plain = plain_data.digest(value) if is_worth_it else None
+        parts = [type(value).__name__.encode(), *([plain] if plain else _parts(value, met))]
         met[id(value)] = value, xxh3_64_digest(b"".join(parts))
     return met[id(value)][1]
 
