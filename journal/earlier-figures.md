@@ -179,3 +179,43 @@ Single runs on 14 machines of 8 cores, from an outside harness whose warm-up imp
 | `join` on 1,000 nodes, 53 GiB | 100 | 77.7 with [sites](sites.md), and 95 to 114 before |
 | The same, 220 GiB in 50,000 partitions | 284.5 | |
 | `sessions` with one machine's disk, link or CPU slowed halfway, or the machine lost | | 40.1, 52.2, 35.2, 39.3, against about 35 |
+
+## What the fixes of version 0.4 cost
+
+- Graphs of very many short tasks for each slot take [up to five times as long](tiles.md#what-that-costs)
+  without tiles, and the scheduler needs about 500 bytes for each task. The nightly job on one
+  machine takes [up to a quarter longer](earlier-figures.md#version-04-beside-03).
+- Running tasks stand still from 3.5 s into a scheduler's absence until it has recovered. Only one
+  that then raises, as on a timeout of its own, is run again. A killed worker's tasks may start
+  elsewhere up to 4 s later.
+- Work that needs an irreplaceable result from a vanished machine waits for an operator, and so does
+  a cluster whose last leader never returns from a full outage.
+- A result that is not a scalar or a plain array is pickled and hashed twice: 7 ms more for a frame of
+  80 MB. A right or outer merge of a category with another type must fit whole.
+- Anyone's `client.run` or plugin drops what all users' tasks had cached in modules. A plugin's
+  `teardown` may delay a worker's end by 30 s.
+- A lock that was waited for takes one more round trip. Results with futures in them, up to 16 MiB,
+  and each change to an Optuna study with no database are written to the state folder.
+- Each result waits for one write to the state folder, and to standbys and etcd. That
+  [about doubles](earlier-figures.md#version-04-beside-03) the time of one tiny task.
+- A task that holds an exclusive file lock starts again if its scheduler is frozen or silent for 13.5 s. If a worker
+  vanishes unseen across a clean restart of the scheduler, its unfinished tasks wait 73 s.
+- An original that returns waits for a second run of its task that has begun. When a lost result comes
+  out differently, the released inputs of what was made from it run once more.
+- A held result that comes out differently waits up to 30 s for a lost worker that may be back. After a
+  short pause, what follows from the second runs that had begun is run again too, which can be a whole job.
+- Released results are deleted only once their release is in the state folder. A suspended client keeps
+  its work until its connection closes.
+- The last worker takes all of `drain_timeout` to stop if a lost peer is not known to be gone. `retire`
+  fails if no other worker can take the unclaimed results.
+- The client walks the data of a script's class, and the globals that its methods name, whenever it sends
+  or loads one: about 1 s for a global of 50,000 entries. A million small instances load three times
+  slower. A value that holds NaN as a Python float takes twice as long to store.
+- A second `persist` reads the first frame once more. `.values`, `to_dask_array` and `to_bag` of a
+  persisted frame wait for it.
+- The largest task that fits a cap is about 2 MiB smaller, and tasks with many threads cause more spilling.
+- With standbys, each scheduler keeps its rows in memory too: about 74 bytes a task.
+- A standby that has been silent for 3.5 s can't take over until its leader has heard it again.
+- An exchange waits 20 to 60 s longer for a link that really is slow before its blocks are made again.
+- A `--cluster-name` that has been replaced can't be used again on that etcd.
+- A sector that is bad for good costs 20 s before its result is made again.
