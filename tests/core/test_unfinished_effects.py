@@ -137,13 +137,27 @@ def test_a_guess_does_not_keep_a_task_from_one_that_waits_for_it():
     assert running_after(beside_a_held_back_task(), 120) == [1, 2]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/guessed-need-starves-a-task.md")
 def test_nor_from_one_of_another_kind():
     assert running_after(beside_a_held_back_task(group=7), 1000) == [1, 2]
 
 
 def test_a_guess_stands_while_a_similar_task_bears_it_out():
     assert running_after(beside_a_held_back_task(size=400), 1000) == [1]
+
+
+def test_but_not_for_ever():
+    assert running_after(beside_a_held_back_task(size=400), 2100) == [1, 2]
+
+
+def test_a_writer_that_bears_the_guess_out_is_paged_and_ousts_no_long_task():
+    node = beside_a_held_back_task(size=400, group=7)
+    node.store.disk.takes_pages = True
+    assert running_after(node, 200) == [1, 2]
+    for _ in range(40):
+        if not node.machine.slots.at(1).pager:
+            acts_and_grows(node, 1, 750)
+        running_after(node, 1)
+    assert sorted(node.running) == [1, 2] and node.machine.slots.at(1).pager
 
 
 def test_it_stands_for_longer_if_the_large_tasks_were_slow():

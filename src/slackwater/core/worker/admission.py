@@ -28,6 +28,7 @@ HELD_BACK_SECONDS = 2.0  # after which a task starts if it may fit, though it is
 SETTLED_SECONDS = 10.0  # a task that has run this long is then taken to need what it holds
 # One that has run this long, and this many times as long as the large ones did, is not like them.
 OVERDUE_SECONDS, OVERDUE_TIMES = 100.0, 10
+BORNE_OUT_TIMES = 20  # as long, that a task waits beside a similar one which is as large as guessed
 
 
 class Admission:
@@ -164,7 +165,7 @@ class Admission:
         settled = [each for each in running if now - each.started > SETTLED_SECONDS]
         claims -= sum(max(each.expected - each.held, 0) for each in settled)
         is_worth_trying = claims <= usable // 8 or 0 < task.ousted <= OUSTED_BEFORE_ALONE
-        is_worth_trying |= len(settled) == len(running) and _is_disproved(task, running, now)
+        is_worth_trying |= len(settled) == len(running) and _is_overdue(task, running, now)
         return is_worth_trying and claims + task.least <= room
 
     def _make_room(self, task: Task, slot: Process | None, short: int) -> bool:
@@ -268,16 +269,14 @@ class Admission:
         return True
 
 
-def _is_disproved(task: Task, running: list[Process], now: float) -> bool:
-    """Whether a similar task is long overdue to need what this one is expected to.
-
-    It may be waiting for this one to start.
-    """
+def _is_overdue(task: Task, running: list[Process], now: float) -> bool:
+    """Whether a running task has taken so long that it may be waiting for this one to start."""
     patience = max(OVERDUE_SECONDS, OVERDUE_TIMES * max(task.longest, task.run.longest))
-    return not task.reasons and any(
-        each.task
-        and each.task.run.group == task.run.group
-        and max(each.peak, each.held) - each.base < task.scratch // 2
-        and now - each.started > patience
-        for each in running
-    )
+
+    def is_overdue(slot: Process) -> bool:
+        if not (slot.task and slot.task.run.group == task.run.group):
+            return now - (task.waiting_since or now) > patience
+        is_borne_out = max(slot.peak, slot.held) - slot.base >= task.scratch // 2
+        return now - slot.started > patience * (BORNE_OUT_TIMES if is_borne_out else 1)
+
+    return not task.reasons and any(map(is_overdue, running))

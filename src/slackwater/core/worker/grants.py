@@ -20,6 +20,7 @@ from slackwater.protocol.memory import LEAST_FREE_HEAP, Allow, NeedMemory, Stage
 DISK_ROUND_TRIP_RATE = 512 << 20  # bytes a second, to write a result and read it back
 # The first in line waits for running tasks about as long as ousting one would lose, within these.
 LEAST_WAIT_SECONDS, MOST_WAIT_SECONDS = 6.0, 15.0
+DEAR_SECONDS = 60.0  # a task that can't start again is paged, sooner than oust one so much older
 SHRINKING_SECONDS = 2.0  # in which the worker itself gives back what it has freed
 HEADROOM = 1 / 3  # of its growth so far, that is left for a task that is still growing
 MOST_FORESEEN = 8  # or up to this many times that growth, if a similar task has needed so much
@@ -87,9 +88,9 @@ class Grants:
             return last
         large = [each for each in working if _weight(each) > max(short, self._slots.share) // 2]
         victim = max(filter(_may_oust, [first, last, *large]), key=_age, default=None)
-        if victim is None:  # so the first may be paged instead
-            is_due = waited > 2 * MOST_WAIT_SECONDS and first.task.is_tied and first.request
-            return first if is_due and self._endings.paging.may_begin(first) else None
+        may_page = first.task.is_tied and first.request and self._endings.paging.may_begin(first)
+        if victim is None or (may_page and victim.started < first.started - DEAR_SECONDS):
+            return first if may_page and waited > 2 * MOST_WAIT_SECONDS else None
         lost = first.stuck_since - victim.started
         return victim if waited > min(max(lost, LEAST_WAIT_SECONDS), MOST_WAIT_SECONDS) else None
 
