@@ -112,5 +112,4 @@ cost its process 208, 262 and 183 µs before, and 208, 241 and 308 after.
 - Writing out and computing do not overlap, and nor do reading and computing.
 - A walk down columns waits for one fault in each span of each row, and a task's children get no spans.
 - A single block that is larger than the machine's memory is refused by the kernel's overcommit rule.
-- A paged task waits for a disk that hangs, and is not started elsewhere.
 - Only Linux 7.3 was tried, on ext4 and on an overlay over it. No test has a real GPU.

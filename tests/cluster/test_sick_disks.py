@@ -157,9 +157,6 @@ def test_a_task_with_a_large_input_leaves_a_hung_disk(fleet):
     assert checksum.result(35) == zlib.crc32(b"x" * (130 << 20))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="journal/bugs/paged-task-hides-a-hung-disk.md"
-)
 def test_a_paged_task_leaves_a_hung_disk_that_nothing_else_uses(fleet):
     def grow():
         size = len(b"x" * (300 << 20))
@@ -184,9 +181,6 @@ def test_a_paged_task_leaves_a_hung_disk_that_nothing_else_uses(fleet):
         task.cancel()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/spools-pass-the-spill-limit.md"
-)
 def test_spools_keep_to_the_spill_limit(fleet):
     def spool_batches():
         from slackwater.dask_compat.batches.spool import Spool
@@ -196,7 +190,7 @@ def test_spools_keep_to_the_spill_limit(fleet):
         return sum(map(len, spool.read(numbers))) * spool.is_on_disk
 
     task = fleet.start(1, cap="512MiB", flags=["--spill-limit=32MiB"]).submit(spool_batches)
-    assert task.exception(60) or task.result() <= 32 << 20
+    assert "the spill limit is reached" in str(task.exception(60))
 
 
 HUNG_DISK = """

@@ -13,7 +13,7 @@ from slackwater.core.worker.paging import COARSE, LEAST_WINDOW, MOST_CAPS, THRAS
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Options
 from slackwater.protocol.memory import NeedMemory, Paged, Window
-from slackwater.protocol.slots import Secede
+from slackwater.protocol.slots import NeedDisk, Secede
 from slackwater.protocol.tasks import Done, Erred, Outgrown, Run
 from tests.core.desk import Desk
 from tests.core.test_admission import Busy
@@ -216,3 +216,32 @@ def test_a_task_that_may_not_use_the_larger_worker_is_told_to_stay():
     key = desk.client(1).submit(options=Options(workers=["small"]))
     outgrown(desk, "small", key)
     assert [each.room_elsewhere > 0 for each in desk.heard("small", Run)] == [True, False]
+
+
+def test_a_tasks_own_files_share_the_spill_limit_until_it_ends():
+    node = Pages(slots=2)
+    (disk := node.store.disk).limit = 100 * MIB
+    node.run(1), node.run(2)
+    node.says(0, NeedDisk(40 * MIB)), node.says(0, NeedDisk(80 * MIB))
+    assert disk.room == 20 * MIB and disk.reserve(30 * MIB, packed=False) is None
+    node.says(1, NeedDisk(30 * MIB))
+    assert [(each.key, each.failure.cause) for each in node.take(Erred)] == [(2, Cause.NO_ROOM)]
+    node.finishes(0)
+    assert disk.room == 100 * MIB
+
+
+@pytest.mark.parametrize("room_elsewhere", [0, 4 * GIB])
+def test_one_whose_files_alone_pass_that_limit_moves_or_fails(room_elsewhere):
+    node = Pages()
+    node.store.disk.limit = 100 * MIB
+    node.run(1, room_elsewhere=room_elsewhere)
+    node.says(0, NeedDisk(200 * MIB))
+    (erred,) = node.take(Erred)
+    assert erred.outgrown if room_elsewhere else "more disk or memory" in erred.failure.text
+
+
+def test_one_with_files_of_its_own_leaves_a_hung_disk():
+    node = Pages()
+    node.run(1), node.says(0, NeedDisk(MIB))
+    node.tell(Signal.WRITES_HUNG)
+    assert node.take(End)

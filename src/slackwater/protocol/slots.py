@@ -186,6 +186,12 @@ class NeedOutput(Message):
     size: int
 
 
+class NeedDisk(Message):
+    """For the running task's own files in the spill folder, until it ends. Granted answers this."""
+
+    size: int  # in all
+
+
 class NeedAccess(Message):
     pass
 
@@ -269,7 +275,8 @@ class WentOn(Record):
 
 _Answers = Granted | Access | MayGoOn | IntentRecorded
 ToSlot = Take | _Answers | Hold | Shrink | Prepare | Fork | Import | Forget | Close
-_Needs = Loaded | InputsCopied | NeedInputs | NeedOutput | NeedAccess | MayGoOn | Away | Back
+_Room = InputsCopied | NeedInputs | NeedOutput | NeedDisk
+_Needs = _Room | Loaded | NeedAccess | MayGoOn | Away | Back
 _Ends = Rested | Ring | Raising
 _Watched = Sampled | Timed | Costly
 _SetUp = Prepared | Applied | Closed | SettingsChanged

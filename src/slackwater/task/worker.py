@@ -15,7 +15,7 @@ from slackwater import program
 from slackwater.protocol.base import ScriptEnded, as_checksum
 from slackwater.protocol.intents import Intent, IntentRecorded
 from slackwater.protocol.memory import Detour
-from slackwater.protocol.slots import Access, Identity, MayGoOn, NeedAccess, Secede
+from slackwater.protocol.slots import Access, Identity, MayGoOn, NeedAccess, NeedDisk, Secede
 from slackwater.unsupported import WORKER_ATTRIBUTES, refusal
 
 if TYPE_CHECKING:
@@ -136,6 +136,7 @@ class Task:
         self.at_result: list[Callable[[int], Any]] = []  # one for each future that it has pickled
         self.is_unique = False  # see Done.is_unique
         self.cut: Detour | None = None
+        self.disk = 0  # the bytes that its worker has lent it, for files of its own
         self.may_repeat_draws = False  # of another task that was given the same generator
         self.has_seceded = False  # by `secede`, and not only for one wait
         self.is_in_last_step = False
@@ -153,6 +154,13 @@ class Task:
                 assert isinstance(answer, Access)
                 self.access = answer
             return self.access
+
+    def borrow_disk(self, size: int) -> None:
+        """In all. A task that can't have it is ended."""
+        with self._link.lock:
+            if task is self:
+                self._link.exchange(NeedDisk(size))
+                self.disk = size
 
     def declare_intent(self, target: str, digest: int) -> bool:
         """False if an earlier run declared another. See `protocol.intents`."""

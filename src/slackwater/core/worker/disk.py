@@ -19,6 +19,7 @@ class Disk(Extents):
         super().__init__(self.limit)
         self.error = ""  # until a write succeeds
         self.free_space = NO_LIMIT  # of the file system, as last measured
+        self.lent = 0  # to running tasks, for files of their own
         self.takes_pages = False  # tasks can be paged to it, as simulated ones can't
         self._effects = effects
         self.retry_at = 0.0
@@ -27,7 +28,14 @@ class Disk(Extents):
     @property
     def room(self) -> int:
         """What it would still take."""
-        return 0 if self.error else min(max(self.limit - self.used, 0), self.free_space + self.warm)
+        left = max(self.limit - self.used - self.lent, 0)
+        return 0 if self.error else min(left, self.free_space + self.warm)
+
+    def lend(self, size: int) -> None:
+        """Freed space that still has its blocks is given back first, if it would pass the limit."""
+        self.lent += size
+        if self.used + self.lent + self.warm > self.limit:
+            self.trim()
 
     def restore(self, ranges: list[tuple[int, int]]) -> None:
         """They are kept even past the limit, which may have been higher when they were written."""
@@ -37,7 +45,8 @@ class Disk(Extents):
         super().restore(ranges)
 
     def reserve(self, size: int, packed: bool) -> int | None:
-        if self._reaches_past_limit and self.used + whole_pages(size) > self.limit:
+        may_pass = self._reaches_past_limit or self.lent
+        if may_pass and self.used + self.lent + whole_pages(size) > self.limit:
             return None
         take = self.pack if packed else self.allocate
         if (start := take(size)) is None:

@@ -6,6 +6,7 @@ import signal
 from collections import deque
 
 from slackwater.config.limits import MIB
+from slackwater.core.worker.disk import AT_LIMIT
 from slackwater.core.worker.events import SlotDied
 from slackwater.core.worker.paging import Paging
 from slackwater.core.worker.pausing import Pausing
@@ -32,6 +33,11 @@ def may_run_again(slot: Process) -> bool:
     """Whether ending this process costs only the work of its task."""
     task = slot.task
     return task is not None and not (task.run.once or task.run.sets_up or slot.is_irreplaceable)
+
+
+def _advice(obstacle: str) -> str:
+    lacking = "disk or memory" if "spill" in obstacle else "memory"
+    return f"Give it smaller files, partitions or chunks, or a worker with more {lacking}"
 
 
 class Endings:
@@ -246,6 +252,22 @@ class Endings:
         task.loaded = frozenset()
         return True
 
+    def lend_disk(self, slot: Process, task: Task, size: int) -> None:
+        """A task that can't have it goes to a worker with more memory or disk, or fails."""
+        disk, growth = self._store.disk, size - slot.borrowed_disk
+        if growth <= disk.limit - disk.used - disk.lent - self.paging.on_disk:
+            disk.lend(growth)
+            slot.borrowed_disk = size
+            self._slots.tell(slot, process.Granted())
+        elif self.moves(task, max(size, self._ledger.cap)):
+            return
+        elif size > disk.limit:
+            failure = self.too_large(f"needs {size // MIB:,} MiB or more")
+            failure.text += f". Its batches were going to disk, but {AT_LIMIT}. {_advice(AT_LIMIT)}"
+            self.end(task, failure)
+        else:
+            self.end(task, Failure(Cause.NO_ROOM, f"its batches must go to disk, and {AT_LIMIT}"))
+
     def paged(self, slot: Process, paged: Paged) -> None:
         if slot.pager and slot.task and (obstacle := self.paging.note(slot, paged)):
             self._cannot_page(slot, slot.task, obstacle)
@@ -256,10 +278,7 @@ class Endings:
         failure = self.too_large(f"needs {size // MIB:,} MiB or more")
         if source := slot.pager.latest.source:
             failure.text += f". It had last read {source}"
-        failure.text += (
-            f". It was being paged to disk, but {obstacle}. Give it smaller files, partitions or "
-            f"chunks, or a worker with more {'disk or ' * ('spill' in obstacle)}memory"
-        )
+        failure.text += f". It was being paged to disk, but {obstacle}. {_advice(obstacle)}"
         self.end(task, failure)
 
     def stop(self, slot: Process, reason: Reason) -> None:

@@ -329,7 +329,7 @@ class WorkerMachine:
         """The memory that tasks wait for may never be free again, so they go elsewhere."""
         self.board.clear()
         self._pausing.disk_hung()
-        for slot in [each for each in self.slots.all if each.waiting_since or each.pager]:
+        for slot in [each for each in self.slots.all if each.waiting_since or each.leans_on_disk]:
             self._tasks.endings.leave_hung_disk(slot)
         self._tasks.hand_back()
 

@@ -11,7 +11,7 @@ import errno
 from msgspec.structs import replace
 
 from slackwater.config.limits import HUGE_PAGE, MIB, PAGE
-from slackwater.core.worker.disk import NO_LIMIT, Disk
+from slackwater.core.worker.disk import AT_LIMIT, NO_LIMIT, Disk
 from slackwater.core.worker.processes.accounts import Pager
 from slackwater.core.worker.processes.process import Process, pinned_bytes
 from slackwater.core.worker.reclaiming import RECOUNT_SECONDS, take_back
@@ -56,6 +56,10 @@ class Paging:
         self._ledger = store.ledger
         self._slots = slots
         self._pagers: list[Process] = []
+
+    @property
+    def on_disk(self) -> int:
+        return sum(each.pager.latest.on_disk for each in self._pagers if each.pager)
 
     def may_begin(self, slot: Process) -> bool:
         """Set-up is never paged, as every later process would inherit that."""
@@ -130,9 +134,9 @@ class Paging:
             return (
                 _OBSTACLES.get(paged.error) or f"paging failed ({errno.errorcode.get(paged.error)})"
             )
-        in_all = sum(each.pager.latest.on_disk for each in self._pagers if each.pager)
-        if disk.used + in_all > disk.limit:
-            return "the spill limit is reached"
+        in_all = self.on_disk
+        if disk.used + disk.lent + in_all > disk.limit:
+            return AT_LIMIT
         if disk.free_space < min(self._ledger.cap, in_all):  # which results will need
             return _OBSTACLES[errno.ENOSPC]
         if paged.on_disk > most_paged(self._ledger.cap, disk):

@@ -100,6 +100,8 @@ class Tasks:
             case process.NeedOutput():
                 slot.need = message
                 self._slots.drop_output(slot)
+            case process.NeedDisk() if slot.task:
+                self.endings.lend_disk(slot, slot.task, message.size)
             case process.NeedInputs():
                 slot.need = message
                 self._slots.unpin(slot)

@@ -61,7 +61,7 @@ class Warming:
         """A write that needs new blocks keeps all others out of the file until it has ended."""
         disk = self._disk
         size = min(disk.used // FILE_SHARE, disk.free_space // FREE_SHARE, MOST_FILE_AHEAD)
-        is_due = size >= LEAST_FILE_AHEAD and disk.warm < size and not disk.error
+        is_due = size >= LEAST_FILE_AHEAD and disk.warm < size and not (disk.error or disk.lent)
         if is_due and (stretch := disk.warm_up(size, size, PAGE)):
             self._ledger.effects.append(Warm(*stretch, on_disk=True))
 

@@ -78,6 +78,7 @@ class Spool:
         if self._descriptor is None:
             self._descriptor = scratch.direct_file()
             weakref.finalize(self, _close, self._threads, self._descriptor)
+        scratch.make_room(self._descriptor, self.size)
         start = next(iter(self._held))
         writing = self._threads.submit(_write, self._descriptor, start, [*self._held.values()])
         self._writing.append((writing, start))
@@ -117,7 +118,7 @@ def _close(threads: ThreadPoolExecutor, descriptor: int) -> None:
 
     def close() -> None:
         threads.shutdown(cancel_futures=True)
-        os.close(descriptor)
+        scratch.close(descriptor)
 
     if threading.current_thread() is threading.main_thread():
         close()

@@ -378,10 +378,12 @@ class Worker:
                 self._report(events.Signal.REPLACED)
             if spill.hangs.tick(pause):
                 self._report(events.Signal.READS_HUNG)
-            if spill.write_hangs.tick(pause) or spill.is_probing:
+            is_leant_on = any(each.leans_on_disk for each in self._machine.slots.all)
+            is_silent = spill.prober.tick(pause, is_leant_on)
+            if spill.write_hangs.tick(pause) or is_silent:
                 self._report(events.Signal.WRITES_HUNG)
             for index in self._slots.find_stuck(pause):
-                spill.probe()
+                spill.prober.suspect()
                 self._report(events.StuckOnDisk(index))
             self._act_on(events.Signal.TICK)
             if (channel := self._channel) is not None:

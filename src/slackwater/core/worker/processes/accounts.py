@@ -62,8 +62,14 @@ class Account:
     in_vain_since: float = float("-inf")  # the start of its last wait that ran out
     denied: bool = False  # it has been told that there is no more
     pager: Pager | None = None
+    borrowed_disk: int = 0  # for its running task's own files
     recounting: bool = False  # a Recount is on its way
     counted_at: float = float("-inf")  # unless it has been granted more since
+
+    @property
+    def leans_on_disk(self) -> bool:
+        """Its task uses the disk in calls that the worker can't time."""
+        return bool(self.pager or self.borrowed_disk)
 
     def grow(self, size: int) -> bool:
         """False, with nothing changed, if that much more does not fit."""

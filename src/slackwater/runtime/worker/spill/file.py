@@ -36,7 +36,7 @@ from slackwater.runtime.worker import last_reports
 from slackwater.runtime.worker.arena import Arena
 from slackwater.runtime.worker.rates import Rate
 from slackwater.runtime.worker.spill.catalogue import Catalogue
-from slackwater.runtime.worker.spill.hangs import Hangs, give_back
+from slackwater.runtime.worker.spill.hangs import Hangs, Prober, give_back
 from slackwater.runtime.worker.spill.owners import note_owner, take_successors_note
 from slackwater.runtime.worker.spill.spill_claims import catalogue_of, claim, upgrade
 from slackwater.runtime.worker.spill.spill_runs import runs
@@ -110,7 +110,7 @@ class SpillFile:
         self._buffer_size = min(max(share & -PAGE, BUFFER_BYTES), PIECE_BYTES)
         self._puncher = ThreadPoolExecutor(1, "spill-puncher")
         self._punching: Future[None] | None = None
-        self._probe: Future[None] | None = None
+        self.prober = Prober(partial(self._writers.submit, self._probe))
         self._writing = self._reading = 0
         self._complained_at = -COMPLAINT_SECONDS
         self._timed = 0, 0.0  # the bytes and seconds of reads that are not yet in the rate
@@ -178,19 +178,12 @@ class SpillFile:
         """Gives whether the bytes in memory, and those on disk, are intact."""
         return self._checkers[check.disk >= 0].submit(self._check, check)
 
-    def probe(self) -> None:
-        """Writes a page beside the file. Once a task's hung call is ended, only this can tell."""
-        if not self.is_probing:
-            self._probe = self._writers.submit(self._write_a_page)
-
-    @property
-    def is_probing(self) -> bool:
-        return self._probe is not None and not self._probe.done()
-
-    def _write_a_page(self) -> None:
-        flags = os.O_TMPFILE | os.O_WRONLY | os.O_DIRECT
+    def _probe(self) -> None:
+        """Writes a page beside the file, and reads it back."""
+        flags, page = os.O_TMPFILE | os.O_RDWR | os.O_DIRECT, self._buffer()[:PAGE]
         with contextlib.suppress(OSError), open(os.open(self.path.parent, flags), "wb", 0) as file:
-            os.pwrite(file.fileno(), self._buffer()[:PAGE], 0)
+            os.pwrite(file.fileno(), page, 0)
+            os.preadv(file.fileno(), [page], 0)
 
     def make_ahead(self, offset: int, size: int) -> None:
         self._puncher.submit(give_blocks, self.descriptor, offset, size)

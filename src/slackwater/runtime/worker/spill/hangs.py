@@ -4,11 +4,13 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from concurrent.futures import Future
 from typing import Any
 
 from slackwater.core.worker.rereading import UNREADABLE_SECONDS
+
+PROBE_SECONDS = 2.0  # from the start of one to that of the next
 
 
 class Hangs:
@@ -46,6 +48,29 @@ class Hangs:
         while is_hung and self._waits:
             self._waits.pop().reschedule(0)
         return is_hung
+
+
+class Prober:
+    """Tries the disk on behalf of tasks, whose page faults and own files the worker can't time."""
+
+    def __init__(self, begin: Callable[[], Future[None]]) -> None:
+        self._begin = begin
+        self._probe: Future[None] | None = None  # until it is seen to have ended
+        self._age = 0.0  # of the latest
+
+    def suspect(self) -> None:
+        """A task's call has hung. Once that is ended, only a probe can tell when it is over."""
+        self._probe = self._probe or self._begin()
+        self._age = UNREADABLE_SECONDS
+
+    def tick(self, seconds: float, is_leant_on: bool) -> bool:
+        """Whether the disk is hung."""
+        self._age += seconds
+        if self._probe and self._probe.done():
+            self._probe = None
+        if is_leant_on and not self._probe and self._age > PROBE_SECONDS:
+            self._probe, self._age = self._begin(), 0.0
+        return bool(self._probe) and self._age > UNREADABLE_SECONDS
 
 
 def give_back(
