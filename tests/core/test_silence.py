@@ -43,18 +43,48 @@ def test_a_scheduler_that_hears_nobody_ends_no_session():
     assert not desk.cluster.sessions
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/late-worker-misses-a-second-copy.md"
-)
-def test_a_machine_that_was_late_and_has_spoken_again_gets_the_second_copy():
+def tick(desk, seconds, heard):
+    for _ in range(round(seconds / TICK_SECONDS)):
+        desk.now += TICK_SECONDS
+        desk.handle(Tick(list(heard)))
+
+
+def with_a_late_machine():
     desk = Desk()
     for number, (name, address) in enumerate({"a": "one:1", "b": "one:2", "c": "two:1"}.items()):
         desk.worker(name, process=number, address=address)
     ann = desk.client(1)
     key = ann.submit(literal=Literal(1 << 20, 7))
-    for _ in range(round(1.5 / TICK_SECONDS)):
-        desk.now += TICK_SECONDS
-        desk.handle(Tick(["a", "b"]))
+    tick(desk, 1.5, "ab")
+    return desk, ann, key
+
+
+def fetch(desk, name, key):
+    assert desk.heard(name, workers.Acquire)
+    desk.handle(WorkerSpoke(name, [workers.Fetched(key, 1, 7, 1 << 20)]))
+
+
+def test_a_machine_that_was_late_and_has_spoken_again_gets_the_second_copy():
+    desk, ann, key = with_a_late_machine()
     desk.handle(WorkerSpoke("c", [workers.Health()]))
     ann.pose("replicate", keys=[key], n=2)
     assert [len(desk.heard(name, workers.Acquire)) for name in "abc"] in ([1, 0, 1], [0, 1, 1])
+
+
+@pytest.mark.parametrize("is_back", [True, False])
+def test_replicate_waits_for_a_late_machine_until_it_has_a_copy_or_is_lost(is_back):
+    desk, ann, key = with_a_late_machine()
+    request = ann.pose("replicate", keys=[key], n=2)
+    fetch(desk, "a", key)
+    fetch(desk, "b", key)
+    tick(desk, 0.5, "ab")
+    assert ann.answer(request) is None
+    if is_back:
+        tick(desk, 0.5, "abc")
+        assert ann.answer(request) is None
+        fetch(desk, "c", key)
+        tick(desk, 0.5, "abc")
+    else:
+        tick(desk, desk.cluster.settings.worker_timeout, "ab")
+    assert not ann.answer(request).error
+    assert len({each.host for each in desk.cluster.result(key).holders}) == 1 + is_back

@@ -252,6 +252,8 @@ class Orders:
             ):
                 wanted = min(wanted, able)
             among, rooms = set(pool) if names else None, sorted(map(_room, pool))
+            late = {worker.host for worker in pool if worker.silent}
+            may_spread = wanted > 1 and len(cluster.hosts) > 1 and members.listening <= deadline
             unfinished = [
                 result
                 for result in left[:ORDERED_AT_ONCE]
@@ -263,6 +265,7 @@ class Orders:
                     and self._top_up(
                         result, _fitting(result, wanted, rooms), targets, "a user asked", among
                     )
+                    and not (may_spread and self._awaits_spread(result, targets, late))
                 )
             ]
             moving = any(
@@ -305,6 +308,15 @@ class Orders:
             ):
                 if target.host not in hosts:
                     self._arbiter.add(result, target, "its copies are on one machine", to_disk=True)
+
+    def _awaits_spread(self, result: Result, targets: _Targets, late: set[str]) -> bool:
+        """Whether its copies are on one machine, and another is fetching it, or is only `late`."""
+        hosts = {worker.host for worker in result.holders or ()}
+        if len(hosts) != 1:
+            return False
+        self._spread(result, targets)
+        coming = {worker.host for worker in self._arbiter.coming.get(result.key, ())}
+        return bool((coming | late) - hosts)
 
     def _is_moving(self, result: Result) -> bool:
         return any(result.key in each.incoming for each in self._arbiter.coming.get(result.key, ()))

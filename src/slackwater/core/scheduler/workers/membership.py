@@ -78,11 +78,14 @@ class Membership:
 
     def hear(self, worker: Worker) -> None:
         worker.heard, self._heard_any = self.listening, True
+        if worker.silent and worker.alive:
+            worker.silent = False
+            self._update_open(worker)
 
     def hear_all(self, workers: Iterable[Worker]) -> None:
         """Stands for a heartbeat from each that tells nothing new."""
         for worker in workers:
-            worker.heard, self._heard_any = self.listening, True
+            self.hear(worker)
             if worker.alive and not worker.open:
                 self._update_open(worker)
 
