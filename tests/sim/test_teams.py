@@ -1,9 +1,12 @@
 """Teams keep to their own workers, and their scripts run no more often than they may."""
 
+from random import Random
+
 import pytest
 
-from simulator import Violation, chaos, teams
+from simulator import Faults, Pace, Violation, chaos, teams
 from simulator.client import Client
+from slackwater.config.limits import SCRIPT_PLACES
 from slackwater.core.scheduler.scripts.drivers import Drivers
 from slackwater.protocol.scripts import Adopt
 
@@ -46,10 +49,21 @@ def late_adoption(monkeypatch):
     monkeypatch.setattr(Client, "ask", adopt_late)
 
 
-def test_a_scripts_task_that_fails_before_its_adoption_is_run_again(late_adoption):
-    world = run(12)
+@pytest.mark.parametrize("seed", range(4))
+def test_a_scripts_task_that_fails_before_its_adoption_is_run_again(late_adoption, seed):
+    world = teams.TeamsWorld(seed, Pace())
+    worker = world.add_worker("w", environment="ads", resources=f"{SCRIPT_PLACES}=1 GPU=1")
+    world.scripts.append(teams.Script(world, "ads", Random(seed)))
+    world.add_member("ads", world.scripts[0].submit)
+    assert world.run_until(lambda: any(slot.task for slot in worker.slots.values()), within=10)
+    Faults(world).kill_task_process("w")
+    chaos.run(world)
     failed = {key for each in world.clients for key in each.told.failed & {*each.told.adopted}}
     assert failed and all(script.runs and script.told for script in world.scripts)
+
+
+def test_late_adoptions_keep_the_promises_under_random_faults(late_adoption):
+    assert all(script.runs and script.told for script in run(12).scripts)
 
 
 @pytest.mark.usefixtures("late_adoption")
