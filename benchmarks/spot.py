@@ -23,6 +23,7 @@ from slackwater.config.limits import GIB, MIB
 from slackwater.config.settings import SchedulerSettings
 
 STORE_RATE_A_MACHINE = 100e6
+TAKEOVER_SECONDS = 5.0
 
 
 class Figures(NamedTuple):
@@ -30,6 +31,7 @@ class Figures(NamedTuple):
     losses: int
     redone: float  # runs, for each task
     copied: float  # MiB
+    crossed: float  # between zones
     spilled: float
     paused: float  # seconds, of all workers
 
@@ -68,6 +70,16 @@ def at_once(share: float, seconds: float, world: World, fleet: SpotFleet) -> Non
         world.after(seconds, fleet.replace, machine)
 
 
+def one_zone(seconds: float, world: World, fleet: SpotFleet) -> None:
+    world.after(seconds, fleet.lose_zone, "z0")
+
+
+def with_the_scheduler(share: float, seconds: float, world: World, fleet: SpotFleet) -> None:
+    """It is away for about as long as a standby takes."""
+    at_once(share, seconds, world, fleet)
+    world.after(seconds, Faults(world).crash, "scheduler", TAKEOVER_SECONDS)
+
+
 def all_with_notice(seconds: float, world: World, fleet: SpotFleet) -> None:
     world.after(seconds, fleet.give_notice, 30.0)
 
@@ -85,11 +97,12 @@ class Night:
     machines: int = 16
     disk: int = 0  # bytes that each may spill, if that is limited
     store: str = ""
+    zones: int = 0
 
     def run(self, losing: bool = True, seed: int = 0, limit: float = 400.0) -> Figures:
         world = World(seed, SchedulerSettings(store=self.store), PACE, link_rate=500e6)
         world.store.pipe.rate = STORE_RATE_A_MACHINE * self.machines
-        fleet = SpotFleet(world, spill_limit=self.disk)
+        fleet = SpotFleet(world, zones=self.zones, spill_limit=self.disk)
         for _ in range(self.machines):
             fleet.add()
         world.run_for(1.1)
@@ -105,6 +118,7 @@ class Night:
             fleet.losses,
             totals.tasks_recomputed / (totals.tasks_finished - totals.tasks_recomputed),
             totals.bytes_copied / MIB,
+            totals.bytes_between_zones / MIB,
             totals.bytes_spilled / MIB,
             totals.paused_seconds,
         )
@@ -126,6 +140,11 @@ SCENARIOS = {
     "half-crawl-late": Night(LARGE, partial(disks_crawl, 8, 45.0)),
     "one-early": Night(LARGE, partial(at_once, 1 / 16, 8.0)),
     "fifth-late": Night(LARGE, partial(at_once, 1 / 5, 48.0)),
+    "fifth-leader": Night(LARGE, partial(with_the_scheduler, 1 / 5, 48.0)),
+    "zone-early": Night(LARGE, partial(one_zone, 15.0), zones=3),
+    "zone-midway": Night(LARGE, partial(one_zone, 35.0), zones=3),
+    "zone-late": Night(LARGE, partial(one_zone, 52.0), zones=3),
+    "zones-lives": Night(LARGE, partial(lives_of, 20.0, 120.0), zones=3),
 }
 
 

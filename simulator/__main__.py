@@ -20,6 +20,7 @@ from simulator import (
     teams,
     weathers,
     webs,
+    zones,
 )
 from simulator.clock import Violation
 from simulator.world import World
@@ -75,6 +76,7 @@ def main(arguments: list[str] | None = None) -> int:
         ("--webs", webs, "wide graphs, of which a few tasks raise"),
         ("--effects", weathers, "jobs that clear folders, write files and append rows"),
         ("--spot", spot, "exchanges, on machines that keep vanishing"),
+        ("--zones", zones, "a zone vanishes, with one of two copies"),
         ("--teams", teams, "several environments, and submitted scripts"),
     ):
         kind.add_argument(flag, action="store_const", dest="build", const=scenario.build, help=text)

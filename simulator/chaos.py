@@ -38,6 +38,7 @@ FIRST_THIN_SEED = 1_000_000  # from here on, small graphs take many of the sched
 FIRST_MARKED_SEED = 2_000_000  # and from here on, some tasks are marked as writers or the like
 FIRST_PACKED_SEED = 7_000_000  # and from here on, results shrink
 FIRST_STORED_SEED = 20_000_000  # and from here on, there is a store
+FIRST_ZONED_SEED = 30_000_000  # and from here on, most workers name their zones
 FAULT_KINDS = 15
 RECOMPUTING_KINDS = [0, 2, 5, 6, 7, 9, 14]  # those after which two generations may meet
 
@@ -196,6 +197,8 @@ def _add_workers(world: World, random: Random) -> None:
     if random.random() < 0.12:
         count, caps, least_slots, most_slots = min(count, 4), [random.choice([4, 16]) * GIB], 8, 32
     limited = random.random() < (0.5 if world.settings.store else 0.08)
+    naming, is_zoned = Random(f"zones {world.seed}"), world.seed >= FIRST_ZONED_SEED
+    zones = naming.choices(["a", "b", "c", ""], [4, 3, 2, 1], k=machines)
     for index in range(count):
         cap = random.choice(caps)
         world.add_worker(
@@ -203,6 +206,7 @@ def _add_workers(world: World, random: Random) -> None:
             f"m{index % machines}",
             cap,
             slots=random.randint(least_slots, most_slots),
+            zone=zones[index % machines] if is_zoned else "",
             resources="GPU=2" if index % 3 == 0 else "",
             spill_limit=int(cap * between(random, 0.1, 4)) if limited else 0,
         )

@@ -11,7 +11,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from simulator.chaos import FIRST_STORED_SEED
+from simulator.chaos import FIRST_STORED_SEED, FIRST_ZONED_SEED
 from simulator.client import Client, Wait
 from simulator.faults import Faults
 from simulator.graphs import RandomUser, between
@@ -28,8 +28,11 @@ LOSING_SECONDS = 40.0  # after which a random scenario loses no more machines
 class SpotFleet:
     """Replaces each machine, as it vanishes, by one with a new name and address."""
 
-    def __init__(self, world: World, workers_each: int = 1, **settings: Any) -> None:
-        """Takes any of WorkerSettings."""
+    def __init__(
+        self, world: World, workers_each: int = 1, zones: int = 0, **settings: Any
+    ) -> None:
+        """Takes any of WorkerSettings. Each new machine is in the next of `zones`, if any."""
+        self.zones = [f"z{at}" for at in range(zones)] or [""]  # that are up
         self.machines: list[str] = []  # the live ones, oldest first
         self.losses = 0
         self._world = world
@@ -39,9 +42,10 @@ class SpotFleet:
 
     def add(self, life: Callable[[], float] | None = None, until: float = inf) -> None:
         """`life` draws the seconds that it has, and then those of each replacement."""
-        self.machines.append(machine := f"m{next(self._numbers)}")
+        self.machines.append(machine := f"m{(number := next(self._numbers))}")
+        zone = self.zones[number % len(self.zones)]
         for at in range(self._workers_each):
-            self._world.add_worker(f"{machine}w{at}", machine, **self._settings)
+            self._world.add_worker(f"{machine}w{at}", machine, zone=zone, **self._settings)
         if life and self._world.clock.now + (seconds := life()) < until:
             self._world.after(seconds, self.replace, machine, life, until)
 
@@ -55,6 +59,13 @@ class SpotFleet:
         for at in range(self._workers_each):
             Faults(self._world).crash(f"{machine}w{at}", silently=True)
         self.add(life, until)
+
+    def lose_zone(self, zone: str) -> None:
+        """For good. Its machines are replaced in the others."""
+        self.zones.remove(zone)
+        for machine in list(self.machines):
+            if self._world.workers[f"{machine}w0"].settings.zone == zone:
+                self.replace(machine)
 
     def give_notice(self, seconds: float) -> None:
         """To every machine. They vanish after so long, and are replaced only then."""
@@ -90,6 +101,7 @@ class Shuffler(RandomUser):
 
 def build(seed: int) -> World:
     random, has_store = Random(f"spot {seed}"), seed >= FIRST_STORED_SEED
+    has_store &= seed < FIRST_ZONED_SEED or seed % 2 == 0
     world = World(
         seed,
         SchedulerSettings(worker_timeout=random.choice([1.0, 4.0]), store=URL if has_store else ""),
@@ -102,7 +114,9 @@ def build(seed: int) -> World:
     settings = {"memory_limit": 256 * MIB, "slots": random.randint(1, 3), "resources": "GPU=1"}
     if has_store:
         settings["spill_limit"] = int(between(random, 200, 2_000) * MIB)
-    fleet, machines = SpotFleet(world, random.choice([1, 1, 2]), **settings), random.randint(3, 8)
+    zones = 2 + seed % 3 if seed >= FIRST_ZONED_SEED else 0
+    fleet = SpotFleet(world, random.choice([1, 1, 2]), zones, **settings)
+    machines = random.randint(3, 8)
     longest = machines * between(random, 1, 10)
     for _ in range(machines):
         fleet.add(partial(random.uniform, longest / 6, longest), until=LOSING_SECONDS)
@@ -118,4 +132,6 @@ def build(seed: int) -> World:
         world.after(random.uniform(0, 20), fleet.give_notice, between(random, 0.5, 10))
     if has_store and random.random() < 0.3:
         world.after(random.uniform(0, 20), world.store.harm, 0.3, random.random() < 0.5)
+    if zones:
+        world.after(random.uniform(0, 20), fleet.lose_zone, "z0")
     return world

@@ -81,7 +81,7 @@ def test_no_search_goes_on_for_a_copy_that_no_worker_could_take(monkeypatch):
     rig.kill("c")
     rig.pass_time(1)
     with monkeypatch.context() as patched:
-        patched.delattr(orders, "_Targets")
+        patched.delattr(orders, "Targets")
         rig.pass_time(1)
     rig.join("d")
     rig.pass_time(1)

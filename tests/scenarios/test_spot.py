@@ -1,15 +1,13 @@
 """Shuffles on machines that keep vanishing in silence."""
 
 from functools import partial
-from itertools import product
 
 import pytest
 
 from benchmarks.spot import Night, all_with_notice, at_once, disks_crawl, oldest_every, shuffles
-from simulator import World, chaos, spot
+from simulator import chaos, spot
 from simulator.store import URL
 from slackwater.config.limits import MIB
-from slackwater.config.settings import WorkerSettings
 
 JOB = partial(shuffles, parts=64, size=8 * MIB, seconds=1.0)
 SPILLING = partial(shuffles, parts=64, size=48 * MIB, seconds=1.0)  # 1.5 times the memory
@@ -48,7 +46,7 @@ def test_blocks_on_many_slow_disks_are_made_again_as_those_on_one_are():
     assert figures.seconds < 150.0 and figures.redone > 0
 
 
-@pytest.mark.parametrize("seed", [0, 1, chaos.FIRST_STORED_SEED])
+@pytest.mark.parametrize("seed", [0, 1, chaos.FIRST_STORED_SEED, chaos.FIRST_ZONED_SEED + 1])
 def test_promises_hold_in_random_exchanges(seed):
     chaos.run(spot.build(seed))
 
@@ -75,26 +73,3 @@ def _numbers(client):
 )
 def test_tasks_that_only_return_numbers_soon_start_again_after_many_machines_vanish(lost):
     assert Night(_numbers, partial(at_once, lost / 12, 4.0), 12).run(limit=60.0).seconds < 60.0
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/lost-zone-takes-both-copies.md"
-)
-def test_two_copies_are_in_two_zones():
-    world, zones = World(0), []
-    for zone, machine in product("abc", range(4)):
-        told = {"zone": zone} if hasattr(WorkerSettings, "zone") else {}
-        world.add_worker(f"{zone}{machine}", **told)
-
-    def keep(client):
-        tasks = [client.task("draw", size=MIB) for _ in range(60)]
-        client.submit(tasks, tasks)
-        yield from client.wait(tasks)
-        yield from client.replicate(tasks, 2)
-        results = world.scheduler.machine.cluster.results([each.key for each in tasks])
-        zones.extend(len({worker.name[0] for worker in each.holders}) for each in results)
-
-    world.run_for(1.1)
-    world.add_client(keep)
-    world.run()
-    assert zones == [2] * 60

@@ -44,9 +44,11 @@ def show_status(status: Status, dashboard_link: str, every_worker: bool) -> None
         f"{count_text(totals.workers_lost, 'worker')} lost, "
         f"{seconds_text(totals.paused_seconds)} paused"
     )
+    crossed = totals.bytes_between_zones
+    between = f"{size_text(crossed)} between zones, " if crossed else ""
     _say(
         f"Bytes: {size_text(totals.bytes_copied)} copied, "
-        f"{size_text(totals.bytes_exchanged)} exchanged, "
+        f"{size_text(totals.bytes_exchanged)} exchanged, {between}"
         f"{size_text(totals.bytes_spilled)} spilled, {size_text(totals.bytes_read_back)} read back"
     )
     waits = totals.slot_seconds_memory, totals.slot_seconds_disk, totals.slot_seconds_copies

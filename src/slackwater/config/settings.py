@@ -130,6 +130,7 @@ class WorkerSettings:
     host: str = _setting("127.0.0.1", "address to listen on; also names this worker's machine")
     port: int = _setting(0, "port that peers fetch from; 0 picks a free one")
     name: str = _setting("", "this worker's name; its address by default")
+    zone: str = _setting("", "the zone or rack that it may be lost with; second copies leave it")
     slots: int = _setting(1, "tasks that run at once")
     memory_limit: int = _setting(0, "the memory cap; by default nearly all there is", size=True)
     spill_dir: str = _setting("", "folder on a real disk for spilled results")

@@ -56,10 +56,12 @@ class JobReport(dict[str, Any]):
 
 
 def figures(report: Report) -> dict[str, str]:
+    crossed = total_of(report, "bytes_between_zones")
     return {
         "peak in memory": size_text(report.peak_bytes),
         "copied": size_text(total_of(report, "bytes_copied")),
         "exchanged": size_text(total_of(report, "bytes_exchanged")),
+        **({"between zones": size_text(crossed)} if crossed else {}),
         "spilled": size_text(total_of(report, "bytes_spilled")),
         "recomputed": count_text(total_of(report, "recomputed"), "task"),
         "started again": count_text(total_of(report, "restarts"), "task"),

@@ -22,6 +22,7 @@ COUNTERS = {  # field of Totals: (metric, meaning)
     "jobs_failed": ("jobs_failed", "Jobs in which a task failed"),
     "tasks_restarted": ("tasks_restarted", "Tasks that were started again for want of memory"),
     "bytes_exchanged": ("exchanged_bytes", "Bytes that shuffles and rechunks moved"),
+    "bytes_between_zones": ("between_zones_bytes", "Bytes copied or exchanged between zones"),
     "bytes_copied": ("copied_bytes", "Bytes copied to workers"),
     "bytes_refetched": ("refetched_bytes", "Bytes copied to a worker that had dropped them"),
     "bytes_dropped": ("dropped_bytes", "Bytes of replicas dropped"),

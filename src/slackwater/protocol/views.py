@@ -30,6 +30,7 @@ class Totals(Struct):
     slot_seconds_disk: float = 0.0
     slot_seconds_copies: float = 0.0
     bytes_exchanged: int = 0  # gathered for the outputs of joins, sorts and rechunks
+    bytes_between_zones: int = 0  # of those, and of those copied
 
 
 class WorkerView(Struct):
@@ -58,6 +59,7 @@ class WorkerView(Struct):
     )
     environment: str = ""  # its id
     packed: int = 0  # the plain size of the results that are packed in its memory
+    zone: str = ""
 
 
 class LostWorker(Struct):
@@ -328,6 +330,7 @@ class GroupReport(Struct):
     batches: int = 0
     bytes_cut: int = 0  # that went through the disk
     cutting: float = 0.0
+    bytes_between_zones: int = 0  # of those copied and exchanged
 
 
 class Report(Struct):

@@ -82,6 +82,7 @@ class Register(Message):
     erred: list[tuple[int, int]] = []  # the key and run of each Erred that it is about to repeat
     scripts_ended: list[ScriptEnded] = []  # that may not be on record
     cancelled: dict[int, int] = {}  # as in Stamps, even from before it restarted
+    zone: str = ""
 
 
 class Health(Message):

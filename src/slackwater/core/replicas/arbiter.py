@@ -23,6 +23,7 @@ from slackwater.core.replicas.tuning import (
     VOUCHERS_COMPARED,
 )
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.domains import Domains
 from slackwater.core.state.records import Result, Worker
 from slackwater.protocol.workers import Acquire, Keep, Vouch, Vouched
 
@@ -45,9 +46,9 @@ class _Round:
     drops: dict[int, list[_Drop]]
 
 
-def _is_alone_on_second_machine(result: Result, worker: Worker) -> bool:
-    others = {holder.host for holder in result.holders or () if holder is not worker}
-    return len(others) == 1 and worker.host not in others
+def _is_alone_in_second_domain(domains: Domains, result: Result, worker: Worker) -> bool:
+    others = {domains.widest(each) for each in result.holders or () if each is not worker}
+    return len(others) == 1 and domains.widest(worker) not in others
 
 
 class Arbiter:
@@ -232,7 +233,7 @@ class Arbiter:
         required = self.cluster.requested_copies.get(result.key, 1)
         if leaving.retiring:
             required = min(required, max(self.cluster.staying, 1))
-        elif required > 1 and _is_alone_on_second_machine(result, leaving):
+        elif required > 1 and _is_alone_in_second_domain(self.cluster.domains, result, leaving):
             return -1
         elif required > 1:
             required += sum(result.key in each.held for each in self.cluster.retiring)

@@ -25,7 +25,7 @@ class _Cut:
     most: float = 0.0  # bytes to copy, past which the estimate was too far out
     results: set[Result] = field(default_factory=set)
     unsearched: list[Worker] = field(default_factory=list)
-    unsafe: list[Result] = field(default_factory=list)  # not yet seen on two machines
+    unsafe: list[Result] = field(default_factory=list)  # not yet seen in two domains
 
 
 @dataclass(slots=True)
@@ -139,7 +139,7 @@ class Checkpoints:
             self._keep(blocks, "")
 
     def _sweep(self) -> list[Result]:
-        """The next workers' blocks that are on one machine only. A silent one counts as lost."""
+        """The next workers' blocks that are in one domain only. A silent one counts as lost."""
         workers = self._cluster.workers.values() if self._losses else ()
         earlier, self._silent = self._silent, [each for each in workers if each.silent]
         if fallen := [each for each in self._silent if each not in earlier]:
@@ -167,7 +167,7 @@ class Checkpoints:
 
     def _in_turn(self) -> Iterator[tuple[Worker, Session, _Cuts]]:
         """The clients that are due, of those that made the next workers' latest results."""
-        workers = list(self._cluster.workers.values()) if len(self._cluster.hosts) > 1 else []
+        workers = list(self._cluster.workers.values()) if len(self._cluster.domains) > 1 else []
         for _ in range(min(len(workers), tuning.MOST_NODES)):
             self._turn = (self._turn + 1) % len(workers)
             latest = islice(reversed(workers[self._turn].held.values()), 2)

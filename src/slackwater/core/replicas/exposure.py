@@ -106,10 +106,10 @@ def of_blocks(cluster: Cluster, group: Group, exchange: Task, loss_rate: float) 
 
 
 def is_safe(result: Result) -> bool:
-    """On two machines, neither of which is silent."""
-    hosts = (each.host for each in result.holders or () if not each.silent)
-    first = next(hosts, None)
-    return any(each != first for each in hosts)
+    """In two domains, on workers that are not silent."""
+    domains = (each.domain for each in result.holders or () if not each.silent)
+    first = next(domains, None)
+    return any(each != first for each in domains)
 
 
 def _share(results: Sequence[Result], test: Callable[[Result], bool]) -> float:

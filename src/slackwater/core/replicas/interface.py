@@ -32,6 +32,15 @@ class Node:
         return self._worker.host
 
     @property
+    def zone(self) -> str:
+        return self._worker.zone
+
+    @property
+    def domain(self) -> str:
+        """What it may be lost with, and a second copy should leave: its zone, or its machine."""
+        return self._worker.domain
+
+    @property
     def load(self) -> float:
         """The share of `room` that is taken or promised. Spilling starts at 1."""
         return self._worker.load
@@ -202,6 +211,7 @@ class View:
         self.network_rate = cluster.network_rate
         self.workers = len(cluster.workers)
         self.machines = len(cluster.hosts)
+        self.domains = len(cluster.domains)
         self.has_store = bool(cluster.settings.store)
         self.stored = cluster.stored  # bytes of all copies
         self.capacity = cluster.capacity  # for those, in memory and on disk
@@ -270,7 +280,7 @@ class View:
         return self._existing(filter(kept.__contains__, self._changed) if kept else ())
 
     def new_blocks(self) -> Iterator[Result]:
-        """Those of `changed` that are blocks. After a loss, that is all that are on one machine."""
+        """Those of `changed` that are blocks. After a loss, that is all that are in one domain."""
         return self._existing(filter(exchange_of, self._changed))
 
     def hot(self) -> Iterator[Result]:
@@ -310,7 +320,7 @@ class Move:
 
 @dataclass(frozen=True, slots=True)
 class Checkpoint:
-    """Keeps these results past their last use, until a later one is on two machines."""
+    """Keeps these results past their last use, until a later one is in two domains."""
 
     exposure: Exposure
     reason: str

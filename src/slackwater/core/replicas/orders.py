@@ -8,13 +8,14 @@ from __future__ import annotations
 
 from bisect import bisect_left
 from collections.abc import Callable, Generator, Iterable, Iterator
-from heapq import heapify, heappop, heappush, heapreplace
+from heapq import heapreplace
 from itertools import islice
 from typing import Protocol
 
 from slackwater.config.limits import MIB
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.bequests import Bequests
+from slackwater.core.replicas.targets import Targets, is_on_disks_only, room_of
 from slackwater.core.replicas.tuning import ORDER_SECONDS, ORDERED_AT_ONCE, PAUSE_SECONDS
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
@@ -57,51 +58,9 @@ class PastQuota(OrderFailed):
     pass
 
 
-def _room(worker: Worker) -> int:
-    return worker.memory_limit - worker.health.overhead
-
-
-def _is_on_disks_only(result: Result) -> bool:
-    """Whether no holder's memory could have it. Its copies then go from disk to disk."""
-    holders = () if result.literal else result.holders or ()
-    return bool(holders) and all(result.size > _room(each) for each in holders)
-
-
 def _fitting(result: Result, wanted: int, rooms: list[int]) -> int:
     """A literal is safe in the state folder, so it does with the workers that can hold it."""
     return min(wanted, len(rooms) - bisect_left(rooms, result.size)) if result.literal else wanted
-
-
-class _Targets:
-    """Open workers, emptiest first. Those that have lately declined come last, the latest last."""
-
-    def __init__(self, workers: Iterable[Worker], now: float) -> None:
-        self._heap = [(self._fullness(w, now), i, w) for i, w in enumerate(workers) if w.open]
-        heapify(self._heap)
-
-    @staticmethod
-    def _fullness(worker: Worker, now: float) -> float:
-        others = (worker.health.on_disk + worker.health.task_memory) / worker.memory_limit
-        return worker.load + others + max(worker.declined_at + ORDER_SECONDS - now, 0.0)
-
-    def choose(self, result: Result, count: int, hosts: set[str]) -> list[Worker]:
-        """Workers that lack a result, on machines other than `hosts` where there are any."""
-        seen, to_disk = [], _is_on_disks_only(result)
-        chosen: list[Worker] = []
-        nearby: list[Worker] = []
-        while self._heap and len(chosen) < count and len(nearby) < count + 128:
-            seen.append(heappop(self._heap))
-            worker = seen[-1][2]
-            if result.key in worker.held or result.key in worker.asked:
-                continue
-            if result.size < (worker.health.disk_room if to_disk else worker.memory_limit):
-                (nearby if worker.host in hosts else chosen).append(worker)
-                hosts.add(worker.host)
-        chosen = (chosen + nearby)[:count]
-        for fullness, index, worker in seen:
-            added = result.size / worker.memory_limit if worker in chosen else 0
-            heappush(self._heap, (fullness + added, index, worker))
-        return chosen
 
 
 class Orders:
@@ -146,7 +105,7 @@ class Orders:
         self.too_large = {}  # orders that still wait say so again
         if not self._short and not cluster.retiring:
             return
-        targets = _Targets(cluster.workers.values(), cluster.now)
+        targets = Targets(cluster.workers.values(), cluster.now)
         for result in list(islice(self._short.values(), ORDERED_AT_ONCE)):
             del self._short[result.key]
             wanted = cluster.copies_due(result)
@@ -155,7 +114,7 @@ class Orders:
             elif result.refs and len(result.holders or ()) < wanted:
                 self._short[result.key] = result
                 self._top_up(result, wanted, targets, "a copy that a user asked for was lost")
-            elif result.refs and wanted > 1 and len(cluster.hosts) > 1:
+            elif result.refs and wanted > 1 and len(cluster.domains) > 1:
                 self._spread(result, targets)
         self._stopped &= cluster.retiring.keys()
         self._refused &= cluster.retiring.keys()
@@ -244,16 +203,16 @@ class Orders:
             pool = [worker for worker in pool if not worker.retiring]
             if not pool and by and self.is_awaited(by):
                 return  # a replacement may start only once the asker has ended
-            wanted, targets = min(asked, len(pool)), _Targets(pool, cluster.now)
+            wanted, targets = min(asked, len(pool)), Targets(pool, cluster.now)
             # A literal is safe in the state folder, so its copies can follow when workers resume.
             able = sum(worker.open for worker in pool)
             if cluster.now - began > PAUSE_SECONDS and all(
                 each.literal for each in left[:ORDERED_AT_ONCE]
             ):
                 wanted = min(wanted, able)
-            among, rooms = set(pool) if names else None, sorted(map(_room, pool))
-            late = {worker.host for worker in pool if worker.silent}
-            may_spread = wanted > 1 and len(cluster.hosts) > 1 and members.listening <= deadline
+            among, rooms = set(pool) if names else None, sorted(map(room_of, pool))
+            late = [worker for worker in pool if worker.silent]
+            may_spread = wanted > 1 and len(cluster.domains) > 1 and members.listening <= deadline
             unfinished = [
                 result
                 for result in left[:ORDERED_AT_ONCE]
@@ -284,39 +243,37 @@ class Orders:
         self, results: list[Result], pool: list[Worker], names: list[str] | None
     ) -> set[Result]:
         """Gives those that must wait for a larger worker, which is away or may be restarting."""
-        roomiest = max((each for each in pool if not each.retiring), key=_room, default=None)
+        roomiest = max((each for each in pool if not each.retiring), key=room_of, default=None)
         if roomiest is None:
             return set()
         cap = roomiest.memory_limit
-        large = [each for each in results if each.size > _room(roomiest)]
-        large = [each for each in large if not _is_on_disks_only(each)]
+        large = [each for each in results if each.size > room_of(roomiest)]
+        large = [each for each in large if not is_on_disks_only(each)]
         for result in large:
-            leaving = next((each for each in pool if result.size <= _room(each)), None)
+            leaving = next((each for each in pool if result.size <= room_of(each)), None)
             if not (worker := leaving or self._larger(max(cap, result.size), names or [])):
                 size = f"{result.name} has {result.size / MIB:.0f} MiB"
                 raise OrderFailed(f"{size}, and does not fit a worker's cap of {cap / MIB:g} MiB")
             self.too_large[result] = worker
         return set(large)
 
-    def _spread(self, result: Result, targets: _Targets) -> None:
-        """Adds a copy on a second machine, if they are all on one."""
-        hosts = {worker.host for worker in result.holders or ()}
-        if len(hosts) == 1:
+    def _spread(self, result: Result, targets: Targets) -> None:
+        """Adds a copy in a second zone or on a second machine, if they are all in one."""
+        widest, holders = self._cluster.domains.widest, list(result.holders or ())
+        if len(home := set(map(widest, holders))) == 1:
             self._short[result.key] = result
-            for target in targets.choose(
-                result, result.key not in self._arbiter.coming, set(hosts)
-            ):
-                if target.host not in hosts:
-                    self._arbiter.add(result, target, "its copies are on one machine", to_disk=True)
+            for target in targets.choose(result, result.key not in self._arbiter.coming, holders):
+                if widest(target) not in home:
+                    self._arbiter.add(result, target, "its copies are all together", to_disk=True)
 
-    def _awaits_spread(self, result: Result, targets: _Targets, late: set[str]) -> bool:
-        """Whether its copies are on one machine, and another is fetching it, or is only `late`."""
-        hosts = {worker.host for worker in result.holders or ()}
-        if len(hosts) != 1:
+    def _awaits_spread(self, result: Result, targets: Targets, late: list[Worker]) -> bool:
+        """Whether its copies are all together, and a worker elsewhere fetches it, or is `late`."""
+        widest = self._cluster.domains.widest
+        if len(home := set(map(widest, result.holders or ()))) != 1:
             return False
         self._spread(result, targets)
-        coming = {worker.host for worker in self._arbiter.coming.get(result.key, ())}
-        return bool((coming | late) - hosts)
+        coming = self._arbiter.coming.get(result.key, ())
+        return any(widest(worker) not in home for worker in (*coming, *late))
 
     def _is_moving(self, result: Result) -> bool:
         return any(result.key in each.incoming for each in self._arbiter.coming.get(result.key, ()))
@@ -325,21 +282,20 @@ class Orders:
         self,
         result: Result,
         wanted: int,
-        targets: _Targets,
+        targets: Targets,
         reason: str,
         among: set[Worker] | None = None,
     ) -> bool:
         """Asks for the copies that are lacking. True if there are enough already."""
         holders = [w for w in result.holders or () if not w.retiring and (not among or w in among)]
         coming = list(self._arbiter.coming.get(result.key, ()))
-        hosts = {worker.host for worker in holders + coming}
         lacking = wanted - len(holders) - len(coming)
         if lacking > 0:
-            for target in targets.choose(result, lacking, hosts):
+            for target in targets.choose(result, lacking, holders + coming):
                 self._arbiter.add(result, target, reason, to_disk=True)
         return len(holders) >= wanted
 
-    def _drain(self, worker: Worker, targets: _Targets) -> None:
+    def _drain(self, worker: Worker, targets: Targets) -> None:
         cluster, reason = self._cluster, f"{worker.name} is retiring"
         now = self._membership.listening
         if now - self._progress.get(worker, (0, now))[1] > PAUSE_SECONDS:

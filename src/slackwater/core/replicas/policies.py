@@ -36,12 +36,12 @@ from slackwater.core.replicas.tuning import (
 )
 
 
-def _on_several_machines(result: Result, without: Node | None = None) -> bool:
+def _in_several_domains(result: Result, without: Node | None = None) -> bool:
     first = None
     for holder in result.holders():
         if holder != without and not holder.silent:
-            first = first or holder.machine
-            if holder.machine != first:
+            first = first or holder.domain
+            if holder.domain != first:
                 return True
     return False
 
@@ -111,14 +111,14 @@ class Spread(Policy):
 
 
 class Safeguard(Policy):
-    """Keeps a result on two machines where losing it would cost more than the copy.
+    """Keeps a result in two domains where losing it would cost more than the copy.
 
     A hot or costly one is worth that alone. Others are worth it together, as a checkpoint that cuts
     their lineage short. In the limit, one that a user holds may not be made again at any price.
     """
 
     def __init__(self) -> None:
-        # Not yet seen on two machines: by client, and by whether they are parts of a collection.
+        # Not yet seen in two domains: by client, and by whether they are parts of a collection.
         self._unsafe = OrderedDict[tuple[int, bool], OrderedDict[Result, None]]()
         self._doubled: dict[Result, Node] = {}  # for a checkpoint, which may be over
 
@@ -169,13 +169,13 @@ class Safeguard(Policy):
         roomy: deque[Node] | None = None
         asked = Counter[Node]()  # bytes, in this cycle
         for queue, result in self._in_turn():
-            is_alone = result.copies and not (_on_several_machines(result) or result.stored)
+            is_alone = result.copies and not (_in_several_domains(result) or result.stored)
             if not (is_alone and (reason := _stake(result, view))):
                 del queue[result]
                 continue
             queue.move_to_end(result)
-            home = next((each.machine for each in result.holders() if not each.silent), None)
-            if result.coming or home is None or view.machines < 2:
+            home = next((each.domain for each in result.holders() if not each.silent), None)
+            if result.coming or home is None or view.domains < 2:
                 continue
             if result.block and _room_for(result, view) < ROOM_MARGIN * view.capacity:
                 yield Store(result, reason)
@@ -183,7 +183,7 @@ class Safeguard(Policy):
             roomy = self._targets(view) if roomy is None else roomy
             for _ in range(len(roomy)):
                 roomy.rotate(-1)
-                if (node := roomy[-1]).machine != home and result.size < node.room:
+                if (node := roomy[-1]).domain != home and result.size < node.room:
                     if result.checkpoint or result.block:
                         self._doubled[result] = node
                     yield Add(result, node, reason, to_disk=True)
@@ -208,12 +208,12 @@ class Safeguard(Policy):
 
     @staticmethod
     def _targets(view: View) -> deque[Node]:
-        """The emptiest, on two machines at least."""
+        """The emptiest, in two domains at least."""
         found = deque[Node]()
         for node in _roomy(view, below=inf):
             if node.disk_full or node.asked >= _copies_ahead(node, view):
                 continue
-            if len(found) < MOST_NODES or node.machine != found[0].machine:
+            if len(found) < MOST_NODES or node.domain != found[0].domain:
                 found.append(node)
             if len(found) > MOST_NODES:
                 break
@@ -226,8 +226,8 @@ class DropOnDemand(Policy):
     def offered(self, view: View, result: Result, node: Node) -> str | None:
         if node.disk_full:
             return "its space is needed and the disk is full"
-        several = view.machines > 1 and _stake(result, view) and _on_several_machines(result)
-        if several and not _on_several_machines(result, without=node):
+        several = view.domains > 1 and _stake(result, view) and _in_several_domains(result)
+        if several and not _in_several_domains(result, without=node):
             return None
         # A hot result that will be back is better written once, and then only read.
         returning = node.dropped(result)

@@ -10,6 +10,7 @@ from slackwater.core.replicas.tuning import RECEIVERS, SENDERS_COMPARED
 from slackwater.core.state.records import Worker
 
 End = Worker | str  # of a link: a worker within its machine, and else the whole machine
+OTHER_ZONE = 2  # the greatest distance
 
 
 class Relays:
@@ -19,12 +20,16 @@ class Relays:
     """
 
     def __init__(self, key: int, fanout: int) -> None:
-        self.fanout = fanout  # the other machines that one machine sends to
+        self.fanout = fanout  # the machines of its zone that one sends to, and one of another
         self.turns: dict[Worker, int] = {}  # each receiver's latest Source
         self._key = key
         self._members: dict[str, dict[Worker, None]] = {}  # by machine
         self._spare: defaultdict[str, dict[Worker, None]] = defaultdict(dict)  # for their own
-        self._exporters: dict[str, None] = {}  # machines that can send to one more
+        self._zones: dict[str, str] = {}  # of each machine
+        # The machines that can send to one more in their own zone, and to one in another.
+        self._exporters: defaultdict[str, dict[str, None]] = defaultdict(dict)
+        self._crossers: dict[str, None] = {}
+        self._crossing: Counter[str] = Counter()  # the part of `_serving` that is in other zones
         self._serving: Counter[End] = Counter()
         self._senders: dict[Worker, Worker] = {}
         # By address, since a request that is on its way reaches whoever is there by then.
@@ -81,19 +86,23 @@ class Relays:
             behind += self._followers.get(each.address, ())
         barred = {*behind, avoid}
         skipped = {receiver.host, avoid.host if avoid else ""}
-        far = (self._members[host] for host in self._exporters if host not in skipped)
+        abroad = (host for host in self._crossers if self._zones[host] != receiver.zone)
+        far = (
+            chain.from_iterable(self._members[host] for host in hosts if host not in skipped)
+            for hosts in (
+                self._exporters[receiver.zone],
+                abroad if len(self._exporters) > 1 else (),
+            )
+        )
         usable = (
             (each for each in some if each not in barred and each.address not in tried)
-            for some in (
-                self._spare[receiver.host],
-                filter(self._exports, chain.from_iterable(far)),
-            )
+            for some in (self._spare[receiver.host], *(filter(self._exports, each) for each in far))
         )
         return min(
             (each for some in usable for each in islice(some, SENDERS_COMPARED)),
             key=lambda each: (
                 each.unreachable,
-                each.host != receiver.host,
+                _distance(each, receiver),
                 _end_of_link(each, receiver) in self._suspects,
                 self._key not in each.held,
             ),
@@ -103,7 +112,7 @@ class Relays:
     def has_better(self, receiver: Worker, sender: Worker) -> bool:
         """A move is not free: a copy on disk is read from its start, and a far one takes a link."""
         other = self.choose(receiver, (), sender)
-        if other is None or sender.host == receiver.host != other.host:
+        if other is None or _distance(sender, receiver) < _distance(other, receiver):
             return False
         return _end_of_link(other, receiver) not in self._suspects
 
@@ -143,6 +152,8 @@ class Relays:
 
     def _count(self, sender: Worker, receiver: Worker, change: int) -> None:
         self._serving[_end_of_link(sender, receiver)] += change
+        if _distance(sender, receiver) == OTHER_ZONE:
+            self._crossing[sender.host] += change
         self._refresh(sender)
 
     def _refresh(self, worker: Worker) -> None:
@@ -151,10 +162,19 @@ class Relays:
             self._spare[host][worker] = None
         else:
             self._spare[host].pop(worker, None)
-        if host in self._members and self._serving[host] < self.fanout:
-            self._exporters[host] = None
-        else:
-            self._exporters.pop(host, None)
+        zone, crossing = self._zones.setdefault(host, worker.zone), self._crossing[host]
+        for hosts, has_place in (
+            (self._exporters[zone], self._serving[host] - crossing < self.fanout),
+            (self._crossers, not crossing),
+        ):
+            if host in self._members and has_place:
+                hosts[host] = None
+            else:
+                hosts.pop(host, None)
+
+
+def _distance(worker: Worker, other: Worker) -> int:
+    return 0 if worker.host == other.host else 1 if worker.zone == other.zone else OTHER_ZONE
 
 
 def _end_of_link(worker: Worker, other: Worker) -> End:

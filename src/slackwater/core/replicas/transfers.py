@@ -1,8 +1,8 @@
 """Chooses a source for each fetch at the moment it is made.
 
 A large result that many want is a *broadcast*: each receiver passes its bytes on as they arrive.
-It enters each machine once, and nobody waits for a turn. Whoever fails or lags goes to the end
-of the line, and those behind it go on from where they were. See journal/broadcast.md.
+It enters each zone and machine once, and nobody waits for a turn. Whoever fails or lags goes to the
+end of the line, and those behind it go on from where they were. See journal/broadcast.md.
 """
 
 from __future__ import annotations
@@ -140,6 +140,7 @@ class Transfers:
                 holder.unreachable,
                 holder.silent,
                 holder.has_on_slow_disk(result),
+                holder.zone != worker.zone,
                 holder.sending + 2 * (holder.host != worker.host),
             ),
             default=None,
@@ -175,7 +176,8 @@ class Transfers:
         if is_asking or sender is not receiver.incoming[result.key]:
             tree.turns[receiver] = turn = next(self._turns)
             rate = self._cluster.network_rate
-            share = max(tree.fanout, len(receiver.incoming))  # of either end's link
+            sent = tree.fanout + self._cluster.domains.has_zones
+            share = max(sent, len(receiver.incoming))  # of either end's link
             expected = rate / share if result.size > WATCHED_SECONDS * rate else 0.0
             self._start(result, receiver, sender, turn, expected)
 

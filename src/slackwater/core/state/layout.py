@@ -1,4 +1,4 @@
-"""Lays the cluster's slots out by machine and name, as a whole and site by site."""
+"""Lays the cluster's slots out by zone, machine and name, as a whole and site by site."""
 
 from __future__ import annotations
 
@@ -18,7 +18,7 @@ class Layout:
     """Leaves out retiring workers. Those that `earlier` has keep their weights."""
 
     def __init__(self, workers: Iterable[Worker], earlier: dict[Worker, int]) -> None:
-        workers = sorted(workers, key=lambda w: (w.host, w.name))
+        workers = sorted(workers, key=lambda w: (w.zone, w.host, w.name))
         self.weights = {each: earlier.get(each, _weight(each)) for each in workers}
         staying = [each for each in workers if not each.retiring]
         self.slots = self._slots_of(staying)

@@ -429,6 +429,8 @@ class Worker:
     open: bool = True  # alive, and not paused, silent, retiring or shunned
     silent: bool = False  # for longer than between two heartbeats, though it is not yet given up
     environment: str = ""  # as `environment_of` gives it
+    zone: str = ""
+    domain: str = field(init=False)  # see `core.state.domains`
     retiring: bool = False
     shunned: bool = False  # its data links or its tasks fail, so it gets no work for a while
     shunned_for: str = ""
@@ -467,7 +469,7 @@ class Worker:
     dropped: dict[int, None] = field(default_factory=dict)  # its latest drops
 
     def __post_init__(self) -> None:
-        self.all_slots = self.slots
+        self.all_slots, self.domain = self.slots, self.host
 
     def task(self, key: int) -> Task | None:
         return self.assigned.get(key) or self.seceded.get(key)

@@ -132,6 +132,7 @@ class Enrolment:
             erred=[(each.key, each.run) for each in erred],
             scripts_ended=reports.scripts_ended,
             cancelled=self.noted.cancelled,
+            zone=settings.zone.strip(),
         )
 
     def welcomed(self, welcome: link.WorkerWelcome) -> None:

@@ -23,6 +23,7 @@ DRAWN_GROUPS = 40  # those with the most slot time have a timeline in the report
 SUMMED = (
     *("tasks", "seconds", "recomputed", "restarts", "runs", "starting"),
     *("bytes_copied", "bytes_spilled", "bytes_exchanged", "bytes_refetched"),
+    "bytes_between_zones",
     *("paged", "bytes_paged", "paging", "cut", "batches", "bytes_cut", "cutting"),
     *("looks", "on_full_cores", "in_io", "asleep"),
 )

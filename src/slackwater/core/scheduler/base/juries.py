@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
@@ -12,6 +13,7 @@ import xxhash
 
 from slackwater.core.scheduler.base.tuning import LEASE_SHARE
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.domains import zone_by_zone
 from slackwater.core.state.records import Worker
 from slackwater.core.state.stored import Shelf, StoredJury
 from slackwater.protocol.truces import NO_SEAT, Fence, Fenced, Jury
@@ -185,12 +187,17 @@ def rank(worker: Worker) -> int:
 
 
 def _jurors(line: list[Worker]) -> list[Worker]:
-    first_on_each: dict[str, Worker] = {}
+    """One a machine. No zone has more than half, unless that would take most of the seats away."""
+    first_on_each: dict[tuple[str, str], Worker] = {}
     for worker in line:
-        first_on_each.setdefault(worker.host, worker)
-    if len(first_on_each) == 1:
+        first_on_each.setdefault((worker.zone, worker.host), worker)
+    if len(first_on_each) <= 1:
         return line[:JURORS_ON_ONE_MACHINE]
-    return list(first_on_each.values())[:MOST_JURORS]
+    jurors = zone_by_zone(first_on_each.values())[:MOST_JURORS]
+    zone, seats = Counter(each.zone for each in jurors).most_common(1)[0]
+    others = len(jurors) - seats
+    excess = [each for each in jurors if each.zone == zone][others:]
+    return [each for each in jurors if each not in excess or 4 * others < len(jurors)]
 
 
 def _place(jury: _Jury, worker: Worker) -> int:

@@ -325,6 +325,7 @@ class Reports:
             worker.slow.tasks if worker.slow and worker.one_slow_task else 0.0,
             environment=worker.environment,
             packed=health.packed,
+            zone=worker.zone,
         )
 
     @staticmethod

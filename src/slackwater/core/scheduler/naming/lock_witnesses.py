@@ -9,6 +9,7 @@ from functools import partial
 from slackwater.core.scheduler.durable import REMEMBERED_SESSIONS, Durable
 from slackwater.core.scheduler.naming.names import Names
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.domains import zone_by_zone
 from slackwater.core.state.records import Worker
 from slackwater.core.state.stored import StoredReceipt
 from slackwater.protocol.base import session_of
@@ -83,7 +84,7 @@ class LockWitnesses:
         if cluster.history.written < self._kept_until:
             return
         chosen, counts = [], Counter[str]()
-        for worker in cluster.workers.values():
+        for worker in zone_by_zone(cluster.workers.values()):
             if worker.host in counts or len(counts) < MACHINES:
                 counts[worker.host] += 1
                 if counts[worker.host] <= ON_A_MACHINE:

@@ -3,11 +3,12 @@
 from __future__ import annotations
 
 from collections.abc import Iterable, Iterator
+from itertools import chain, zip_longest
 
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Result, Task, Worker
 from slackwater.exchange.blocks import Sizes
-from slackwater.protocol.exchanges import NOWHERE, Directory, MeasureSections, SectionSizes
+from slackwater.protocol.exchanges import NOWHERE, Directory, Holders, MeasureSections, SectionSizes
 
 
 def _flaws(holder: Worker) -> tuple[bool, ...]:
@@ -23,21 +24,24 @@ def _is_only_silent(holder: Worker) -> bool:
     return holder.silent and sum(_flaws(holder)) == 1
 
 
-def _best_holder(block: Result, current: Worker | None = None) -> Worker:
-    """A block stays with its `current` holder unless another is sounder."""
+def _best_holder(block: Result, current: Worker | None = None, zone: str | None = None) -> Worker:
+    """Readers keep to the `current` holder unless another is sounder, or in their `zone`."""
     assert block.holders
     if len(block.holders) == 1:
         return next(iter(block.holders))
-    return min(block.holders, key=lambda w: (_flaws(w), w is not current, block.key in w.on_disk))
+    return min(
+        block.holders,
+        key=lambda w: (_flaws(w), w.zone != zone, w is not current, block.key in w.on_disk),
+    )
 
 
 def is_readable(block: Result) -> bool:
     return block.ready and bool(block.holders)
 
 
-def _would_move(blocks: Iterable[Result], holder: Worker) -> bool:
+def _would_move(blocks: Iterable[Result], holder: Worker, zone: str | None = None) -> bool:
     """Whether any of these is no longer to be read there."""
-    return not all(is_readable(e) and _best_holder(e, holder) is holder for e in blocks)
+    return not all(is_readable(e) and _best_holder(e, holder, zone) is holder for e in blocks)
 
 
 class Measurement:
@@ -98,65 +102,112 @@ class Measurement:
                 sizes.add(ends)
         return sizes.by_section()
 
+    def share_of(self, some: set[Result]) -> list[int]:
+        """Their sizes by section. Those that were measured with others are taken to be as large."""
+        whole, mixed, found, among = Sizes(), Sizes(), 0, 0
+        for blocks, ends in self._answers:
+            if (count := sum(map(some.__contains__, blocks))) == len(blocks):
+                whole.add(ends)
+            elif count:
+                mixed.add(ends)
+                found, among = found + count, among + len(blocks)
+        parts = (each * found // among for each in mixed.by_section())
+        return list(map(sum, zip_longest(whole.by_section(), parts, fillvalue=0)))
+
+
+class _ZoneSources:
+    """Chooses the holder that one zone reads each block from, and tells it when that changes."""
+
+    def __init__(self, cluster: Cluster, key: int, measurement: Measurement, zone: str) -> None:
+        self.readers: dict[Worker, None] = {}
+        self.blocks: dict[Worker | None, list[Result]] = {}  # None has those that are nowhere
+        self.directory = Directory(key, [])
+        self._cluster = cluster
+        self._measurement = measurement
+        self._zone = zone
+        self._foreign: list[int] | None = None
+        self.revise()
+
+    def foreign(self, section: int) -> int:
+        """The bytes of it that are read from other zones."""
+        if self._foreign is None:
+            far = (blocks for at, blocks in self.blocks.items() if at and at.zone != self._zone)
+            some = set(chain.from_iterable(far))
+            self._foreign = self._measurement.share_of(some) if some else []
+        return self._foreign[section] if self._foreign else 0
+
+    def revise(self) -> None:
+        """Only blocks with the checksums that were measured are ever named."""
+        current = {block: holder for holder, blocks in self.blocks.items() for block in blocks}
+        self.blocks, lost, checksums = {}, [], self._measurement.checksums
+        for block, checksum in checksums.items():
+            if is_readable(block) and block.checksum == checksum:
+                holder = _best_holder(block, current.get(block), self._zone)
+                self.blocks.setdefault(holder, []).append(block)
+            else:
+                lost.append(block)
+        if lost:
+            self.blocks[None] = lost
+        holders = [
+            (at.address if at else NOWHERE, [(each.key, checksums[each]) for each in blocks])
+            for at, blocks in self.blocks.items()
+        ]
+        if holders != self.directory.holders:
+            self.announce(holders)
+
+    def announce(self, holders: Holders) -> None:
+        self.directory, self._foreign = Directory(self.directory.exchange, holders), None
+        for reader in self.readers:
+            self._cluster.tell(reader, self.directory)
+
 
 class Sources:
-    """Chooses the holder that each block is read from, and tells readers whenever that changes."""
+    """Where an exchange's readers get each block. Those of one zone share a directory."""
 
-    def __init__(self, cluster: Cluster, key: int, checksums: dict[Result, int]) -> None:
-        """Only blocks with these checksums are ever named."""
-        self._readers: dict[Worker, None] = {}
+    def __init__(self, cluster: Cluster, key: int, measurement: Measurement) -> None:
         self._cluster = cluster
-        self._checksums = checksums
-        self._blocks: dict[Worker | None, list[Result]] = {}  # None has those that are nowhere
-        self._directory = Directory(key, [])
-        self.revise()
+        self._key = key
+        self._measurement = measurement
+        self._zones: dict[str, _ZoneSources] = {}
 
     @property
     def entries(self) -> int:
-        """That a new directory would put on the links."""
-        return len(self._checksums) * len(self._readers)
+        """That new directories would put on the links."""
+        readers = sum(len(each.readers) for each in self._zones.values())
+        return len(self._measurement.checksums) * readers
 
-    def tell(self, reader: Worker) -> None:
-        if reader not in self._readers:
-            self._readers[reader] = None
-            self._cluster.tell(reader, self._directory)
+    def tell(self, reader: Worker) -> bool:
+        """Whether it is the first of its zone."""
+        if is_first := (name := reader.zone) not in self._zones:
+            self._zones[name] = _ZoneSources(self._cluster, self._key, self._measurement, name)
+        if reader not in (zone := self._zones[name]).readers:
+            zone.readers[reader] = None
+            self._cluster.tell(reader, zone.directory)
+        return is_first
+
+    def foreign(self, reader: Worker, section: int) -> int:
+        return self._zones[reader.zone].foreign(section)
 
     def left(self, worker: Worker) -> bool:
         """Whether any block was read from it."""
-        self._readers.pop(worker, None)
-        return worker in self._blocks
+        if own := self._zones.get(worker.zone):
+            own.readers.pop(worker, None)
+        return any(worker in each.blocks for each in self._zones.values())
 
     def is_outdated(self, failed: str | None = None, minds_silence: bool = True) -> bool:
         """Looks at the holders that are not sound, and at one that has `failed` a reader."""
         return any(
-            holder.unreachable or _would_move(blocks, holder)
-            for holder, blocks in self._blocks.items()
+            holder.unreachable or _would_move(blocks, holder, name)
+            for name, zone in self._zones.items()
+            for holder, blocks in zone.blocks.items()
             if holder is not None and (holder.address == failed or not is_sound(holder))
             if minds_silence or not _is_only_silent(holder)
         )
 
     def revise(self) -> None:
-        current = {block: holder for holder, blocks in self._blocks.items() for block in blocks}
-        self._blocks, lost = {}, []
-        for block, checksum in self._checksums.items():
-            if is_readable(block) and block.checksum == checksum:
-                holder = _best_holder(block, current.get(block))
-                self._blocks.setdefault(holder, []).append(block)
-            else:
-                lost.append(block)
-        if lost:
-            self._blocks[None] = lost
-        holders = [
-            (at.address if at else NOWHERE, [(each.key, self._checksums[each]) for each in blocks])
-            for at, blocks in self._blocks.items()
-        ]
-        if holders != self._directory.holders:
-            self._announce(Directory(self._directory.exchange, holders))
+        for zone in self._zones.values():
+            zone.revise()
 
     def close(self) -> None:
-        self._announce(Directory(self._directory.exchange, []))
-
-    def _announce(self, directory: Directory) -> None:
-        self._directory = directory
-        for reader in self._readers:
-            self._cluster.tell(reader, directory)
+        for zone in self._zones.values():
+            zone.announce([])

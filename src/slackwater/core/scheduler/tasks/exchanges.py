@@ -145,15 +145,18 @@ class Exchanges:
         ):
             return False
         if exchange.sources is None:
-            checksums = exchange.measurement.checksums
-            exchange.sources = Sources(cluster, task.key, checksums)
-            exchange.has_news |= bool(_lost_blocks(task))
+            exchange.sources = Sources(cluster, task.key, exchange.measurement)
         elif locate.failed is not None and exchange.sources.is_outdated(locate.failed):
             exchange.sources.revise()
             exchange.has_news = True
-        exchange.sources.tell(worker)
-        cluster.tell(worker, Assemble(result.key, task.key, task.sections[result.key - task.key]))
+        if exchange.sources.tell(worker):
+            exchange.has_news |= bool(_lost_blocks(task))
+        section = task.sections[result.key - task.key]
+        cluster.tell(worker, Assemble(result.key, task.key, section))
         if locate.failed is None:
+            if foreign := exchange.sources.foreign(worker, section):
+                cluster.totals.bytes_between_zones += foreign
+                task.group.report.bytes_between_zones += foreign
             cluster.totals.bytes_exchanged += result.size
             task.group.report.bytes_exchanged += result.size
             reason = f"a task there takes it, so it is gathered from {len(task.deps):,} blocks"

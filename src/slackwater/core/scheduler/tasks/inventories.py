@@ -136,8 +136,11 @@ class Claims:
         if result is not None and key in worker.incoming:
             cluster.totals.bytes_copied += size
             charged_for_copy(result).report.bytes_copied += size
-            if size >= LEAST_TIMED_BYTES and (sender := worker.incoming[key]):
-                worker.fetched_far |= sender.host != worker.host
+            if sender := worker.incoming[key]:
+                worker.fetched_far |= size >= LEAST_TIMED_BYTES and sender.host != worker.host
+                if sender.zone != worker.zone:
+                    cluster.totals.bytes_between_zones += size
+                    charged_for_copy(result).report.bytes_between_zones += size
             if key in worker.dropped:
                 cluster.totals.bytes_refetched += size
                 charged_for_copy(result).report.bytes_refetched += size

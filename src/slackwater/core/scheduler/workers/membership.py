@@ -134,6 +134,7 @@ class Membership:
             hello.identity,
             open=False,
             environment=environment_of(hello.versions),
+            zone=hello.zone,
         )
 
     def join(self, worker: Worker, hello: link.Register) -> None:
@@ -149,8 +150,10 @@ class Membership:
             self._cluster.history.replace(Shelf.WORKERS, DRAINED, list(cluster.drained))
         cluster.upgrades.joined(worker.name, worker.environment)
         cluster.hosts[host] += 1
+        cluster.domains.joined(worker)
         cluster.slots += worker.slots
-        if cluster.hosts[host] == 1 and len(cluster.hosts) == 2:
+        is_second_zone = cluster.domains.zones[worker.zone] == 1 and len(cluster.domains.zones) == 2
+        if is_second_zone or (cluster.hosts[host] == 1 and len(cluster.hosts) == 2):
             cluster.weaken_replicated()
         self._roster_changed = True
         for rival in former:
@@ -354,6 +357,7 @@ class Membership:
         cluster.hosts[worker.host] -= 1
         if not cluster.hosts[worker.host]:
             del cluster.hosts[worker.host]
+        cluster.domains.left(worker)
         cluster.slots -= worker.slots
         self._set_capacity(worker, 0)
         cluster.retiring.pop(worker, None)

@@ -1,0 +1,25 @@
+# Zones
+
+## The problem
+
+Twelve machines were in three zones, and nothing knew it. A third of 60 results with two copies had both in one zone, and were lost
+with it. A table of 32 MiB, sent to 18 workers, put 352 to 512 MiB between zones, where 64 would do. Nine jurors at random have
+their majority in one zone of three 14% of the time, and its loss then holds its tasks for 300 s.
+
+## The design
+
+Every rule that said "on two machines" now says "in two *domains*" (`core/state/domains.py`). With fewer than two named zones, a
+domain is a machine, and the simulator's runs are the same to the step.
+
+| Choice | Why |
+|---|---|
+| A zone with over three quarters of the workers is not a domain for the policies' copies | Spot capacity is often lopsided. With nine machines and one, every block's second copy would go to one disk, and then none would be made. This was reasoned, and not measured |
+| A user's `replicate` leaves even such a zone | It is a promise. A zone whose emptiest worker has declined goes last, so the order still ends |
+| Orders keep a heap for each zone | The one heap was searched 128 deep for another machine. A zone that has just been replaced has all the emptiest workers |
+| Checkpoints are still priced by one machine's loss | The rate of losses is that of machines |
+| No zone has more than half of the jury | Half is enough to fence. So two zones have four seats each, not five and four |
+| In a broadcast, a machine has one more place, for another zone | A chain has one free place, at its tail, so receivers would cross back and forth in the order in which they asked. To splice a newcomer into its own zone's stretch would stall all behind it, as it starts from no bytes |
+| Each zone has its own directory of an exchange | With two copies of each block in three zones, a third of the bytes cross, not two thirds. Reviews cost the scheduler once for each zone |
+| The scheduler counts bytes between zones | It has each holder's sums by section already, so workers report nothing more |
+
+Sites and teams are cut from a list that is sorted by zone, so at most one straddles each border. They are not cut exactly there.
