@@ -1,23 +1,35 @@
-# A token for each user
+# Keeping users from becoming operators
 
-All users shared one token, and shares went by connection: one user with 50 clients made another's
-single task wait 43 s. Users needed names that they can't mistype, issued and revoked while the
-cluster runs.
+## The problem
 
-| Option | For | Against |
+One secret did everything. A user's task read it from its worker's `/proc/PID/environ`, and so became
+an operator. The only cure was to restart everything with a new one, and since users' tokens were made
+from it, that locked out every user. Reading the code showed a second way in: `run_on_scheduler` ran any
+user's function under the scheduler's account, beside the state folder.
+
+## Options
+
+None of these is a matter of speed, so there are few numbers.
+
+| Question | Chosen | Not chosen |
 |---|---|---|
-| A random secret for each user, stored by the scheduler | Plain | Clients fetch from workers directly, so every worker would need every secret, and the state folder would hold them |
-| A certificate for each user | Standard | Files to hand out, and links within a machine don't use TLS |
-| **An HMAC of a random number, the ticket, under the cluster's token** | Any worker checks it with what it has. The state folder holds only tickets | Workers don't know of revocations |
+| The workers' token | A one-way function of the cluster's. A single token then still starts a cluster, and one change replaces both | A secret of its own: a second thing to hand out and to change, and a cluster that was started with one token would have none |
+| Users' tokens | Made from one random key in the journal | A stored secret for each user: a revoked token would fail in the handshake, before its client could hear why, or hand back its locks |
+| Users at workers' ports | A pass in the welcome, made from the workers' token | Giving workers the users' key: the workers' token would then make every user's |
+| Where a new token is kept | The journal, so standbys and backups have it | A watched file: tasks can read what their worker can, and each machine's must be edited |
+| During a change | Listeners accept both, and a caller tries the newer first | Three steps (accept, use, drop), which save a failed handshake and need two waits for every worker |
+| Hiding it in the worker | `exec` with the workers' token, and then wipe that from the first environment block | `PR_SET_DUMPABLE`: task processes and the guard open the arena, board, gate, bell and spill file through the worker's `/proc/PID/fd`, which it closes. So would Landlock on tasks |
+| Code beside the scheduler | Landlock, once there are users | Refusing it to users, which would end their Optuna and XGBoost |
 
-The last was chosen; the others were not built. The ticket travels in the handshake, and the token
-itself never does. The scheduler refuses a revoked ticket, and drops its clients within a policy
-cycle. A worker would still serve it a result whose key and checksum it already knew, which is
-acceptable where tasks are not isolated from each other anyway.
+## What was nearly missed
 
-A client inside a task must not get the cluster's token, or any task could retire workers by
-mistake. Its ticket is its parent session's number with the top bit set. The worker derives that
-token with no message, and the scheduler accepts it only while the parent or its tasks remain.
+- A running script has a task's token in its environment, for hours. Those of the clients that have
+  work at the finish are stored, in the same way as the users' tokens of version 0.5.
+- A task's process kept its client only while the token was equal, so a change would have replaced it.
+- Another user's upload is last on every task's import path, so it would have run in a kept
+  environment at the first optional import. It is now withheld there.
 
-An old copy of the state folder would bring a revoked ticket back. So a change of ticket is stamped
-like a published name, and workers remember the stamp.
+## Left
+
+Tasks share their worker's account. An account for each user's line of processes needs those `/proc`
+paths replaced by passed descriptors.

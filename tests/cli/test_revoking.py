@@ -35,7 +35,8 @@ def test_her_lock_is_held_until_she_lets_go_and_then_passes_on(fleet, ends_by):
 @pytest.mark.parametrize("action", ["revoke", "add"])
 def test_workers_stop_serving_her_on_old_links_and_new(fleet, action):
     (worker,) = fleet.start(workers=1).nthreads()
-    ann = fleet.client(token=(token := new_token(fleet)))
+    ann = fleet.client(token=new_token(fleet))
+    (token,) = ann.link.welcome.passes
     table = ann.submit(os.urandom, 1_000_000)
     value = table.result(60)
     ann.publish_dataset(table=table)

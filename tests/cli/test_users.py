@@ -7,7 +7,6 @@ import pytest
 
 from slackwater import Client, ClusterError, LocalCluster
 from slackwater.cli import main
-from slackwater.protocol.viewers import viewer_of
 from tests.cluster.rig import eventually
 
 
@@ -22,7 +21,8 @@ def test_a_token_is_issued_used_and_revoked_without_a_restart(capsys, monkeypatc
         with ann, bob:
             place, _, key = cluster.dashboard_link.partition("#key=")
             its_place, _, its_key = ann.dashboard_link.partition("#key=")
-            assert (ann.name, its_place, viewer_of(key, its_key, bool)) == ("ann", place, "ann")
+            assert (ann.name, its_place) == ("ann", place) and its_key != key
+            assert its_key.endswith(b"ann".hex())  # test_revoking tries such a key
             ann.publish_dataset(table=ann.submit(neg, np.ones(100_000)))
             assert bob.get_dataset("table").result().sum() == -100_000
             with pytest.raises(ClusterError, match="is ann's, and you are bob"):

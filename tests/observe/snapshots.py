@@ -96,7 +96,7 @@ def serving(current_status=None, host="127.0.0.1", ask=None, port=0, scripts=lam
 
     try:
         settings = SchedulerSettings(host, state_dir=os.devnull, dashboard_port=port)
-        dashboard = run(serve_dashboard(settings, TOKEN, answer, lambda _: True))
+        dashboard = run(serve_dashboard(settings, lambda: [TOKEN], answer, lambda _: True))
         try:
             yield dashboard.port
         finally:

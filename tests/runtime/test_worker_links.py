@@ -40,7 +40,7 @@ class Desk:
         self.links = WorkerLinks(self.events.append, lambda: None, lambda: self.refusal)
         self.listener = await listen("127.0.0.1", 0, TOKEN, self.serve, max_connections=100)
         self.listener.use_certificate(certificate := make_certificate())
-        self.links.setup = Setup(TOKEN, certificate, self.listener.port, "leader:1", 0)
+        self.links.setup = Setup([TOKEN], certificate, self.listener.port, "leader:1", 0)
         self.listener.divert = self.links.divert
 
     async def serve(self, channel, purpose):

@@ -39,6 +39,8 @@ def main(argv: Sequence[str] | None = None) -> int:
             return int(importlib.import_module(DELEGATED[arguments[0]]).main(arguments[1:]))
         options = build_parser().parse_args(arguments)
         outcome_file, is_server = options.outcome_file, options.module in ("servers", "groups")
+        if argv is None and options.command in ("worker", "nodes"):
+            importlib.import_module("slackwater.cli.hiding").hide_token()
         _start_logging(options.log_level or os.environ.get("SLACKWATER_LOG_LEVEL") or "warning")
         module = importlib.import_module(f"slackwater.cli.{options.module}")
         status = getattr(module, options.command)(options)

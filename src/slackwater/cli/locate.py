@@ -19,7 +19,8 @@ from slackwater.net.links import (
     format_address,
 )
 from slackwater.net.schedulers import Schedulers, giving_up_after
-from slackwater.net.tokens import TOKEN_VARIABLE, find_token, new_token
+from slackwater.net.tokens import TOKEN_VARIABLE, find_token, given_token, new_token
+from slackwater.protocol.tokens import workers_token
 from slackwater.runtime import StartError
 
 log = logging.getLogger(__name__)
@@ -40,12 +41,8 @@ def scheduler_address(given: str | None, config: str | None = None) -> str:
         raise SettingError(str(error)) from None
 
 
-def given_token() -> str:
-    return os.environ.get(TOKEN_VARIABLE, "").strip()
-
-
 def find_scheduler(options: argparse.Namespace, settings: WorkerSettings) -> tuple[str, str]:
-    """The address and the token, for workers. It waits for whichever a scheduler must write."""
+    """The address and the workers' token. It waits for whichever a scheduler must write."""
 
     async def find() -> tuple[str, str]:
         async with giving_up_after(settings.death_timeout):
@@ -54,7 +51,8 @@ def find_scheduler(options: argparse.Namespace, settings: WorkerSettings) -> tup
             address = scheduler_address(options.address, options.config)
             return address, given_token() or await _published_token(address)
 
-    return asyncio.run(find())
+    address, token = asyncio.run(find())
+    return address, workers_token(token)
 
 
 async def _written(path: str) -> tuple[str, str]:
@@ -91,8 +89,8 @@ async def _published_token(address: str) -> str:
         except WrongToken:
             if refuse_at:
                 raise StartError(
-                    f"no token for the scheduler at {address}: set {TOKEN_VARIABLE} to the "
-                    "cluster's token, which is in the scheduler's state folder if it made one"
+                    f"no token for the scheduler at {address}: set {TOKEN_VARIABLE} to what "
+                    "`slackwater token workers` prints on the scheduler's machine"
                 ) from None
             refuse_at = time.monotonic() + PUBLISH_SECONDS
             while time.monotonic() < refuse_at and find_token(port) in (None, token):

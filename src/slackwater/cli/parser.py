@@ -156,6 +156,20 @@ def build_parser() -> Parser:
     user.add_argument("--state-quota", metavar="SIZE", help=meaning)
     user.add_argument("--kept-quota", metavar="SIZE", help="the same, for its results on workers")
 
+    token = question("token", "print the workers' token, or change the cluster's")
+    token.set_defaults(module="access")
+    meaning = "`change` prints a new token, and `finish` then ends the former one"
+    token.add_argument("action", choices=["workers", "change", "finish"], help=meaning)
+    meaning = "finish even though that locks out some clients or workers"
+    token.add_argument("--force", action="store_true", help=meaning)
+
+    environment = question("environment", "keep a named environment for some users")
+    environment.set_defaults(module="access")
+    environment.add_argument("name", metavar="NAME", nargs="?", help="as its workers were given it")
+    whom = environment.add_mutually_exclusive_group()
+    whom.add_argument("--users", metavar="USER", nargs="+", help="all those who may use it")
+    whom.add_argument("--open", action="store_true", help="let every user use it again")
+
     shared = question("shared", "list the locks, events, variables and queues that are in use")
     shared.set_defaults(module="shared")
     shared.add_argument("--clear", metavar="NAME", nargs="+", help="empty it, or end its leases")

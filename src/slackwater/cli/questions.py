@@ -22,7 +22,7 @@ from slackwater.client.driver import running_scripts
 from slackwater.client.errors import ClusterError
 from slackwater.config.settings import SettingError
 from slackwater.deploy.sources import parse_size
-from slackwater.net.tokens import new_ticket, user_token
+from slackwater.net.tokens import new_ticket
 from slackwater.observe.job_report import JobReport
 from slackwater.observe.text import printable, size_text
 from slackwater.protocol.questions import MOST_QUOTA
@@ -90,9 +90,7 @@ def user(options: argparse.Namespace) -> None:
     name, changes = (options.name or "").strip(), _user_changes(options)
     with connected(options) as client:
         had_token = client.ask("set_user", name=name, **changes)
-        token = (
-            user_token(client.link.token, changes["ticket"]) if options.action == "add" else None
-        )
+        token = client.ask("user_token", name=name) if options.action == "add" else None
     if options.action == "revoke" and not had_token:
         raise CommandError(f"no user named {name!r} has a token; see `slackwater user list`")
     if not printed_as_json(options, {"name": name, "token": token}):

@@ -9,21 +9,22 @@ import os
 import sys
 from dataclasses import replace
 
-from slackwater.cli.locate import find_scheduler, given_token
+from slackwater.cli.locate import find_scheduler
 from slackwater.config.limits import GIB, SCRIPT_PLACES
 from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.config.versions import versions
 from slackwater.dask_compat.version import check_version
 from slackwater.deploy import machine
 from slackwater.deploy.outcome import RESULTS_LEFT, Outcome
-from slackwater.deploy.rendezvous import kept_token
+from slackwater.deploy.rendezvous import keep_token, kept_token
 from slackwater.deploy.sources import as_flags, load
 from slackwater.net import scheduler_file
 from slackwater.net.addresses import contact_of
 from slackwater.net.interfaces import listening_host, reachable_name
 from slackwater.net.schedulers import NoScheduler
-from slackwater.net.tokens import TOKEN_VARIABLE, published_token
+from slackwater.net.tokens import TOKEN_VARIABLE, given_token, published_token
 from slackwater.protocol.plugins import PluginState
+from slackwater.protocol.tokens import is_operators
 from slackwater.runtime import StartError
 
 
@@ -38,17 +39,26 @@ def scheduler(options: argparse.Namespace) -> None:
 
     machine.raise_file_limit()
     token = given_token() or kept_token(settings.state_dir)
+    if not is_operators(token):
+        raise SettingError(f"{TOKEN_VARIABLE} must be the cluster's own token for a scheduler")
     name = reachable_name(settings.host)
     flags = [f for f in (*as_flags(settings), f"--config={os.devnull}") if f not in sys.orig_argv]
     settings = replace(settings, host=listening_host(settings.host))
     with contextlib.ExitStack() as stack:
 
-        def ready(port: int, dashboard_port: int) -> None:
+        def address_of(port: int) -> str:
+            return f"tcp://{contact_of(settings.contact_address, name, port)}"
+
+        def publish(port: int, newest: str) -> None:
             if not given_token():
-                stack.enter_context(published_token(port, token))
-            address = f"tcp://{contact_of(settings.contact_address, name, port)}"
-            if settings.scheduler_file:
-                stack.enter_context(scheduler_file.written(settings.scheduler_file, address, token))
+                stack.enter_context(published_token(port, newest))
+                if newest != token:
+                    keep_token(settings.state_dir, newest)
+            if path := settings.scheduler_file:
+                stack.enter_context(scheduler_file.written(path, address_of(port), newest))
+
+        def ready(port: int, dashboard_port: int) -> None:
+            address = address_of(port)
             if options.outcome_file:
                 Outcome(port, dashboard_port).write(options.outcome_file)
             else:
@@ -57,7 +67,7 @@ def scheduler(options: argparse.Namespace) -> None:
 
         try:
             contact = contact_of(settings.contact_address, name, settings.port or 1)
-            run_scheduler(settings, token, ready, contact)
+            run_scheduler(settings, token, ready, contact, publish)
         except Deposed as reason:
             # A new program in the same process, since the collector never frees task records.
             logging.getLogger(__name__).warning("starting again as a standby: %s", reason)

@@ -14,7 +14,6 @@ from dataclasses import replace
 from pathlib import Path
 
 from slackwater.cli import CommandError
-from slackwater.cli.locate import given_token
 from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.deploy import machine, nodes
 from slackwater.deploy.rendezvous import kept_token
@@ -22,7 +21,7 @@ from slackwater.deploy.sources import as_flags
 from slackwater.deploy.supervisor import POLL_SECONDS, Supervisor
 from slackwater.net.addresses import format_address
 from slackwater.net.interfaces import reachable_name
-from slackwater.net.tokens import TOKEN_VARIABLE, published_token, token_path
+from slackwater.net.tokens import TOKEN_VARIABLE, given_token, published_token, token_path
 from slackwater.observe.text import size_text
 from slackwater.runtime import StartError
 

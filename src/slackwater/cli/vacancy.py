@@ -6,11 +6,12 @@ import argparse
 import asyncio
 
 from slackwater.cli import CommandError
-from slackwater.cli.locate import given_token, scheduler_address
+from slackwater.cli.locate import scheduler_address
 from slackwater.config.limits import STALL_SECONDS
 from slackwater.net.links import WrongToken, WrongVersion
-from slackwater.net.tokens import TOKEN_VARIABLE, ticket_of
+from slackwater.net.tokens import TOKEN_VARIABLE, given_token
 from slackwater.observe.text import printable
+from slackwater.protocol.tokens import is_operators
 from slackwater.runtime.scheduler.failover.vacancy import ask
 
 ASKING_SECONDS = 2.0
@@ -20,7 +21,7 @@ def lead(options: argparse.Namespace) -> None:
     address, token = scheduler_address(options.scheduler), given_token()
     if "," in address:
         raise CommandError("give the address of the one scheduler that is to lead")
-    if not token or ticket_of(token):
+    if not (token and is_operators(token)):
         raise CommandError(f"set {TOKEN_VARIABLE} to the cluster's own token, not a user's")
     try:
         asyncio.run(ask(address, token, True, STALL_SECONDS))

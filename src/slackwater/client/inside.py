@@ -11,6 +11,7 @@ from slackwater.client import defaults, locks
 from slackwater.client.arguments import Timeout
 from slackwater.client.client import Client, default_client
 from slackwater.client.connection import Connection
+from slackwater.protocol.tokens import ticket_of
 from slackwater.task import worker
 
 _lock = Lock()
@@ -41,7 +42,8 @@ def lend_client(task: worker.Task) -> Client:
 
 def _serves(client: Client, token: str) -> bool:
     link = client.link
-    return link.token == token and link.pid == os.getpid() and client.status != "closed"
+    is_same = ticket_of(link.token) == ticket_of(token)  # the token may have been changed since
+    return is_same and link.pid == os.getpid() and client.status != "closed"
 
 
 @contextmanager

@@ -30,9 +30,10 @@ from slackwater.deploy.sources import as_flags, load, names_of
 from slackwater.deploy.supervisor import Process, Supervisor
 from slackwater.net.addresses import contact_of, parse_address
 from slackwater.net.interfaces import reachable_name
-from slackwater.net.tokens import TOKEN_VARIABLE, new_token, ticket_of, token_path
+from slackwater.net.tokens import TOKEN_VARIABLE, new_token, token_path
 from slackwater.observe.access import dashboard_link
 from slackwater.protocol.plugins import plugin_name
+from slackwater.protocol.tokens import is_operators, workers_token
 from slackwater.runtime import StartError
 from slackwater.system.library_options import Noted
 
@@ -105,7 +106,7 @@ class LocalCluster:
             {key: str(value) for key, value in (env or {}).items()} | _log_level(silence_logs)
         )
         self._environment |= self._options.for_workers()
-        if ticket_of(self._environment.get(TOKEN_VARIABLE, "").strip()):  # hers, on another cluster
+        if not is_operators(self._environment.get(TOKEN_VARIABLE, "").strip()):  # another cluster's
             self._environment[TOKEN_VARIABLE] = new_token()
         machine.raise_file_limit()
         self._supervisor = Supervisor(worker.spill_dir)
@@ -289,7 +290,7 @@ class LocalCluster:
             self.scheduler_address,
             self.worker_settings,
             index,
-            self._environment | {TOKEN_VARIABLE: self.token},
+            self._environment | {TOKEN_VARIABLE: workers_token(self.token)},
             self._restart,
         )
 

@@ -28,6 +28,7 @@ from slackwater.deploy.slurm import Jobs
 from slackwater.net import scheduler_file
 from slackwater.net.interfaces import address_of, listening_host
 from slackwater.net.tokens import TOKEN_VARIABLE
+from slackwater.protocol.tokens import workers_token
 
 LOOK_SECONDS = 1.0  # between looks for jobs to replace, at a fixed size
 
@@ -70,7 +71,10 @@ class SLURMCluster(LocalCluster):
         )
         try:
             self._contact = self._leave_word(given("shared_temp_directory", shared_temp_directory))
-            variables = {**with_dask_settings(os.environ), TOKEN_VARIABLE: self.token}
+            variables = {
+                **with_dask_settings(os.environ),
+                TOKEN_VARIABLE: workers_token(self.token),
+            }
             self._jobs = Jobs(script, self._contact, name, variables)
             self.scale(n_workers)
         except BaseException:
@@ -195,7 +199,7 @@ class SLURMCluster(LocalCluster):
             return self.scheduler_address
         place = Path(os.path.expandvars(folder)).expanduser().absolute()
         path = place / f".slackwater-{secrets.token_hex(8)}.json"
-        scheduler_file.write(path, self.scheduler_address, self.token)
+        scheduler_file.write(path, self.scheduler_address, workers_token(self.token))
         self._supervisor.remove_afterwards(path, if_holds=path.read_text())
         return f"--scheduler-file {shlex.quote(str(path))}"
 

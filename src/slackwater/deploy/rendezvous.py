@@ -10,7 +10,7 @@ from pathlib import Path
 
 from slackwater.net.interfaces import listening_host
 from slackwater.net.listener import where_to_bind
-from slackwater.net.tokens import new_token
+from slackwater.net.tokens import new_token, write_privately
 from slackwater.runtime import StartError
 from slackwater.runtime.serving import cannot_listen
 
@@ -32,6 +32,12 @@ def kept_token(state_dir: str) -> str:
     except OSError as error:
         raise StartError(f"can't use the state folder {state_dir}: {error.strerror}") from None
     return token
+
+
+def keep_token(state_dir: str, token: str) -> None:
+    """After a change. The journal has it too, so a failure loses nothing."""
+    with contextlib.suppress(OSError):
+        write_privately(Path(state_dir, "token"), f"{token}\n")
 
 
 @contextlib.contextmanager

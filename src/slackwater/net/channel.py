@@ -62,7 +62,8 @@ class Channel(asyncio.BufferedProtocol):
         self.address = ""  # that was dialled, if this end did that
         self.peer_host = ""
         self.local_host = ""
-        self.ticket = 0  # of the user's token that the peer proved, or 0 for the cluster's own
+        self.token = ""  # that the peer proved, at the listening end
+        self.ticket = 0  # of that token, or 0 if it is the listener's own
         self.reused = False  # taken from a pool, so the peer may be closing it as idle right now
         self.has_received = False  # whether `receive` has ever returned a frame
         self.last_heard = self._loop.time()

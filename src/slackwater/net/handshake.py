@@ -24,8 +24,8 @@ from slackwater.config.limits import PROTOCOL_VERSION
 from slackwater.net import strangers
 from slackwater.net.channel import Channel
 from slackwater.net.tls import Certificate, TlsSession
-from slackwater.net.tokens import ticket_of, user_token
 from slackwater.protocol.compatibility import release_of
+from slackwater.protocol.tokens import Keyring, ticket_of
 
 MAGIC = b"SLKW"
 NONCE_BYTES = 16
@@ -113,16 +113,16 @@ async def introduce(
     channel.write(TICKET.pack(ticket) * bool(ticket) + _proof(token, b"client", transcript))
     answer = await channel.receive_exactly(PROOF_BYTES)
     if not hmac.compare_digest(answer, _proof(token, b"server", transcript)):
-        raise WrongToken(f"wrong token for {address}: set SLACKWATER_TOKEN to the cluster's token")
+        raise WrongToken(f"wrong token for {address}: set SLACKWATER_TOKEN to one of the cluster's")
 
 
 class Applicant:
     """The listening end's part, in steps, so that a listener can ration each."""
 
-    def __init__(self, channel: Channel, token: str, preamble: bytes) -> None:
+    def __init__(self, channel: Channel, keys: Keyring, preamble: bytes) -> None:
         magic, version, purpose, flags, _ = PREAMBLE.unpack(preamble)
         self._channel = channel
-        self._token = token
+        self._keys = keys
         self._transcript = preamble
         if magic == MAGIC and version != PROTOCOL_VERSION:
             self._greet(Verdict.OTHER_VERSION)
@@ -146,7 +146,7 @@ class Applicant:
         self.is_worker = bool(flags & Flags.IS_WORKER) and not self._has_ticket  # or so it says
 
     async def check(self, certificate: Certificate | None) -> None:
-        """Returns only if the peer proves that it knows the token."""
+        """Returns only if the peer proves that it knows a token."""
         if not self.needs_tls:
             self._greet(Verdict.PLAIN)
         elif certificate is None:
@@ -157,16 +157,19 @@ class Applicant:
             session = TlsSession(certificate)
             await self._channel.start_tls(session)
             self._transcript += session.server_digest()
+        channel, ticket = self._channel, 0
         if self._has_ticket:
-            (ticket,) = TICKET.unpack(await self._channel.receive_exactly(TICKET.size))
-            self._channel.ticket, self._token = ticket or -1, user_token(self._token, ticket)
-        proof = await self._channel.receive_exactly(PROOF_BYTES)
-        if not hmac.compare_digest(proof, _proof(self._token, b"client", self._transcript)):
-            self._channel.write(bytes(PROOF_BYTES))
-            raise WrongToken(f"{self._channel.peer_host} has a wrong token")
+            (ticket,) = TICKET.unpack(await channel.receive_exactly(TICKET.size))
+        proof = await channel.receive_exactly(PROOF_BYTES)
+        for token, stands_for in self._keys.accepted(ticket).items():
+            if hmac.compare_digest(proof, _proof(token, b"client", self._transcript)):
+                channel.token, channel.ticket = token, stands_for
+                return
+        channel.write(bytes(PROOF_BYTES))
+        raise WrongToken(f"{channel.peer_host} has a wrong token")
 
     def welcome(self) -> None:
-        self._channel.write(_proof(self._token, b"server", self._transcript))
+        self._channel.write(_proof(self._channel.token, b"server", self._transcript))
 
     def _greet(self, verdict: Verdict) -> None:
         greeting = GREETING.pack(MAGIC, PROTOCOL_VERSION, verdict, os.urandom(NONCE_BYTES))

@@ -5,12 +5,14 @@ from __future__ import annotations
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Awaitable, Callable
+from functools import partial
 
 from slackwater.config.limits import STALL_SECONDS
 from slackwater.net.addresses import format_address, parse_address
 from slackwater.net.channel import Channel
 from slackwater.net.handshake import Purpose, WrongToken, WrongVersion, introduce
 from slackwater.net.listener import Listener, listen
+from slackwater.protocol.tokens import Token, keyring
 
 __all__ = [
     "Listener",
@@ -33,7 +35,7 @@ async def _dial(host: str, port: int) -> Channel:
 
 async def connect(
     address: str,
-    token: str,
+    token: Token,
     purpose: Purpose,
     timeout: float = STALL_SECONDS,
     *,
@@ -42,10 +44,15 @@ async def connect(
     as_worker: bool = False,
     dial: Callable[[str, int], Awaitable[Channel]] = _dial,
 ) -> Channel:
-    """Makes one attempt. `force_tls` encrypts even a link that stays on this machine.
+    """Tries each token once. `force_tls` encrypts even a link that stays on this machine.
 
     `patience` is added to the timeout once the other machine's kernel has answered.
     """
+    *newer, oldest = keyring(token).tokens
+    for each in newer:  # which the other end may not have yet
+        with contextlib.suppress(WrongToken):
+            how = partial(connect, force_tls=force_tls, patience=patience, as_worker=as_worker)
+            return await how(address, each, purpose, timeout, dial=dial)
     host, port = parse_address(address)
     deadline = asyncio.get_running_loop().time() + timeout
     try:
@@ -53,7 +60,7 @@ async def connect(
             channel = await dial(host, port)
             limit.reschedule(deadline + patience)
             try:
-                await introduce(channel, address, token, purpose, force_tls, as_worker)
+                await introduce(channel, address, oldest, purpose, force_tls, as_worker)
             except BaseException:
                 channel.abort()
                 raise
@@ -67,7 +74,7 @@ class Pool:
     """Keeps at most `size` idle data channels, for a while. Those in use are not limited."""
 
     def __init__(
-        self, token: str, size: int, seconds: float | None = None, patience: float = 0.0
+        self, token: Token, size: int, seconds: float | None = None, patience: float = 0.0
     ) -> None:
         self._patience = patience
         self._seconds = seconds or POOL_IDLE_SECONDS

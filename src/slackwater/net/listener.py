@@ -13,6 +13,7 @@ from slackwater.net.channel import Channel, wrap
 from slackwater.net.handshake import PREAMBLE, Applicant, Purpose, WrongVersion
 from slackwater.net.seats import Guest, Seats
 from slackwater.net.tls import Certificate
+from slackwater.protocol.tokens import Token, keyring
 
 log = logging.getLogger(__name__)
 
@@ -35,14 +36,19 @@ _UNUSED_SECONDS = 2.0
 
 class Listener:
     def __init__(
-        self, sock: socket.socket, token: str, handle: Handler, max_connections: int, port: int = 0
+        self,
+        sock: socket.socket,
+        token: Token,
+        handle: Handler,
+        max_connections: int,
+        port: int = 0,
     ) -> None:
         self.port: int = port or sock.getsockname()[1]
         # Is offered each worker's connection, preamble and need of TLS, and closes any it takes.
         self.divert: Callable[[Channel, bytes, bool], Awaitable[None]] | None = None
         self.only_for: Purpose | None = None  # all others are then hung up on, ungreeted
         self._socket = sock
-        self._token = token
+        self._keys = keyring(token)
         self._handle = handle
         self._certificate: Certificate | None = None
         self._strangers = Seats(max(MIN_STRANGERS, max_connections))
@@ -134,7 +140,7 @@ class Listener:
     async def _admit(self, guest: Guest, channel: Channel, preamble: bytes) -> Purpose:
         self._strangers.limit_stay(guest, _SILENT_TICKS)
         preamble = preamble or await channel.receive_exactly(PREAMBLE.size)
-        applicant = Applicant(channel, self._token, preamble)
+        applicant = Applicant(channel, self._keys, preamble)
         if self.only_for not in (None, applicant.purpose):
             raise ConnectionError("it came for something that is not served here")
         self._strangers.limit_stay(guest, _PROVING_TICKS)
@@ -170,7 +176,7 @@ class Listener:
 
 
 async def listen(
-    host: str, port: int, token: str, handle: Handler, *, max_connections: int
+    host: str, port: int, token: Token, handle: Handler, *, max_connections: int
 ) -> Listener:
     """Runs `handle` for each peer that proves the token, and closes its channel afterwards."""
     return Listener(bind(host, port), token, handle, max_connections)

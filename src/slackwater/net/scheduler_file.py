@@ -5,26 +5,22 @@ from __future__ import annotations
 import contextlib
 import json
 import os
-import tempfile
 import time
 from collections.abc import Iterator
 from math import inf
 from pathlib import Path
 
 from slackwater.config.settings import SettingError
+from slackwater.net.tokens import write_privately
 
 POLL_SECONDS = 0.1
 
 
 def write(path: str | os.PathLike[str], address: str, token: str) -> None:
-    """Only this user can read it, and it appears whole."""
     place = Path(path).expanduser().absolute()
     try:
         place.parent.mkdir(parents=True, exist_ok=True)
-        descriptor, draft = tempfile.mkstemp(dir=place.parent)
-        with open(descriptor, "w") as file:
-            json.dump({"format": 1, "address": address, "token": token}, file)
-        os.replace(draft, place)
+        write_privately(place, json.dumps({"format": 1, "address": address, "token": token}))
     except OSError as error:
         raise SettingError(f"can't write the scheduler file {place}: {error.strerror}") from None
 

@@ -18,6 +18,7 @@ from slackwater.net.addresses import normal_addresses
 from slackwater.net.channel import Channel
 from slackwater.net.links import Purpose, WrongToken, WrongVersion, connect
 from slackwater.net.lookups import Lookups
+from slackwater.protocol.tokens import Token
 
 SUSPECT_SECONDS = 2.5  # of silence from a leader, after which the others are tried
 PROBE_SECONDS = 0.25
@@ -90,7 +91,7 @@ class Schedulers:
             self._name, self.named = named[0], named
             self._learnt = list(dict.fromkeys(named + self._learnt))[:MOST_LEARNT]
 
-    async def connect(self, token: str, timeout: float = STALL_SECONDS) -> Channel:
+    async def connect(self, token: Token, timeout: float = STALL_SECONDS) -> Channel:
         """Tries for a control link, which is aborted if it falls silent and another one leads."""
         channel, self._found = self._found, None
         if channel is None or channel.closed:
@@ -128,7 +129,7 @@ class Schedulers:
     async def first_to_answer(
         self,
         addresses: list[str],
-        token: str,
+        token: Token,
         purpose: Purpose,
         timeout: float,
         direct: tuple[str, int] | None = None,
@@ -182,7 +183,7 @@ class Schedulers:
             for each in calls:
                 each.cancel()
 
-    async def _watch_for_new_leader(self, channel: Channel, token: str) -> None:
+    async def _watch_for_new_leader(self, channel: Channel, token: Token) -> None:
         loop = asyncio.get_running_loop()
         while not channel.closed:
             heard = channel.last_heard
@@ -194,7 +195,7 @@ class Schedulers:
                 with contextlib.suppress(OSError):
                     await self._probe(others, token, channel, heard)
 
-    async def _probe(self, others: list[str], token: str, silent: Channel, heard: float) -> None:
+    async def _probe(self, others: list[str], token: Token, silent: Channel, heard: float) -> None:
         found = await self.first_to_answer(others, token, Purpose.PROBE, STALL_SECONDS)
         try:
             name = await asyncio.wait_for(found.receive(_NAME), STALL_SECONDS)

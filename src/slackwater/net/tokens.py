@@ -3,19 +3,17 @@
 from __future__ import annotations
 
 import contextlib
-import hmac
 import os
-import re
 import secrets
 import stat
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from slackwater.protocol.base import TASK_TICKET
+from slackwater.protocol.tokens import user_token as user_token
 
 TOKEN_VARIABLE = "SLACKWATER_TOKEN"
-_USER_TOKEN = re.compile(r"user-([0-9a-f]{16})-[0-9a-f]{64}")
+hidden = ""  # what that variable had, in a process that has wiped it
 
 
 def new_token() -> str:
@@ -26,21 +24,8 @@ def new_ticket() -> int:
     return secrets.randbits(63) or 1
 
 
-def user_token(cluster_token: str, ticket: int) -> str:
-    """Any process with the cluster's token can check it, and it does not reveal that token."""
-    key = cluster_token.encode(errors="surrogateescape")
-    return f"user-{ticket:016x}-{hmac.new(key, b'user %d' % ticket, 'sha256').hexdigest()}"
-
-
-def task_token(cluster_token: str, session: int) -> str:
-    """For a client inside one of that session's tasks. It acts as that user, never as operator."""
-    return user_token(cluster_token, TASK_TICKET + session)
-
-
-def ticket_of(token: str) -> int:
-    """The number that tells the scheduler whose token this is, or 0 if it is no user's."""
-    match = _USER_TOKEN.fullmatch(token)
-    return int(match[1], 16) if match else 0
+def given_token() -> str:
+    return os.environ.get(TOKEN_VARIABLE, hidden).strip()
 
 
 def token_path(port: int) -> Path:
@@ -51,7 +36,7 @@ def token_path(port: int) -> Path:
 
 def find_token(port: int) -> str | None:
     """Returns SLACKWATER_TOKEN, or else what this user's scheduler on `port` has published."""
-    if token := os.environ.get(TOKEN_VARIABLE, "").strip():
+    if token := given_token():
         return token
     path = token_path(port)
     try:
@@ -67,16 +52,21 @@ def published_token(port: int, token: str) -> Iterator[None]:
     path = token_path(port)
     path.parent.mkdir(mode=0o700, exist_ok=True)
     _check_private(path.parent)
-    descriptor, draft = tempfile.mkstemp(dir=path.parent)  # mode 0600
-    with open(descriptor, "w") as file:
-        file.write(token)
-    os.replace(draft, path)
+    write_privately(path, token)
     try:
         yield
     finally:
         with contextlib.suppress(FileNotFoundError):
             if path.read_text() == token:  # or a later scheduler has the port by now
                 path.unlink()
+
+
+def write_privately(path: Path, text: str) -> None:
+    """Only this user can read it, and it appears whole."""
+    descriptor, draft = tempfile.mkstemp(dir=path.parent)  # mode 0600
+    with open(descriptor, "w") as file:
+        file.write(text)
+    os.replace(draft, path)
 
 
 def _check_private(folder: Path) -> None:

@@ -2,18 +2,11 @@
 
 from __future__ import annotations
 
-import hmac
 import ipaddress
 import socket
 
 from slackwater.net.addresses import format_address
-
-
-def dashboard_key(token: str) -> str:
-    """Opens the dashboard and metrics. It can't run code, and does not reveal the token."""
-    return hmac.new(
-        token.encode(errors="surrogateescape"), b"slackwater dashboard key", "sha256"
-    ).hexdigest()[:32]
+from slackwater.protocol.viewers import dashboard_key
 
 
 def scheme_for(host: str) -> str:

@@ -18,7 +18,6 @@ from aiohttp.typedefs import Handler
 from slackwater.config.settings import SchedulerSettings
 from slackwater.observe import markup, metrics
 from slackwater.observe.acceptor import Acceptor
-from slackwater.observe.access import dashboard_key
 from slackwater.observe.endpoint import SavedEndpoint
 from slackwater.observe.findings import problems, remarks
 from slackwater.observe.history import COARSE_SECONDS, History
@@ -33,6 +32,7 @@ from slackwater.protocol.views import Status
 log = logging.getLogger(__name__)
 
 T = TypeVar("T")
+Sources = Callable[[], list[str]]  # of the keys that are accepted: see `viewer_of`
 Ask = Callable[[str, dict[str, Any]], Any]
 
 SNAPSHOT_SECONDS = 0.9  # a little under the page's interval
@@ -88,9 +88,9 @@ class Snapshot:
 
 
 class Pages:
-    def __init__(self, token: str, ask: Ask, accepts: Callable[[int], bool]) -> None:
+    def __init__(self, sources: Sources, ask: Ask, accepts: Callable[[int], bool]) -> None:
         self.address = ""  # the scheduler's, once it listens
-        self._key = dashboard_key(token)
+        self._sources = sources
         self._accepts = accepts
         self._ask = ask
         self._snapshot: Snapshot | None = None
@@ -133,7 +133,7 @@ class Pages:
     def _viewer(self, request: web.Request) -> str | None:
         scheme, _, key = request.headers.get("Authorization", "").partition(" ")
         try:
-            return viewer_of(self._key, key if scheme == "Bearer" else "", self._accepts)
+            return viewer_of(self._sources(), key if scheme == "Bearer" else "", self._accepts)
         except ValueError:
             raise web.HTTPUnauthorized(
                 text="This needs the dashboard key, which `slackwater status` shows.\n",
@@ -224,10 +224,10 @@ class Dashboard:
 
 
 async def serve_dashboard(
-    settings: SchedulerSettings, token: str, ask: Ask, accepts: Callable[[int], bool]
+    settings: SchedulerSettings, sources: Sources, ask: Ask, accepts: Callable[[int], bool]
 ) -> Dashboard:
     """Raises OSError if the port can't be had. `ask` is `Questions.inspect`."""
-    pages = Pages(token, ask, accepts)
+    pages = Pages(sources, ask, accepts)
     http_log = log.getChild("http")
     http_log.addFilter(_is_our_fault)
     runner = web.AppRunner(

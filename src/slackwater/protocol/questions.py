@@ -170,6 +170,29 @@ class SetUser(Question):
     max_slots: Annotated[int, Meta(ge=0, le=10_000_000)] | None = None  # 0 for all
 
 
+class UserToken(Question):
+    name: str
+
+
+class ChangeToken(Question):
+    """Begins a change: this one works from now on, beside the former."""
+
+    token: Annotated[str, Meta(min_length=32, max_length=256)]
+
+
+class FinishChange(Question):
+    force: bool = False
+
+
+class KeepEnvironment(Question):
+    """With no name, it only asks which are kept. With no users, that one is open to all."""
+
+    name: Annotated[str, Meta(max_length=64)] = ""
+    users: list[Annotated[str, Meta(min_length=1, max_length=256)]] | None = None
+
+
+AboutAccess = UserToken | ChangeToken | FinishChange | KeepEnvironment
+
 VERBS: dict[str, type[Question]] = {
     "status": Status,
     "workers": Workers,
@@ -199,6 +222,10 @@ VERBS: dict[str, type[Question]] = {
     "users": Users,
     "set_user": SetUser,
     "trust_tokens": TrustTokens,
+    "user_token": UserToken,
+    "change_token": ChangeToken,
+    "finish_change": FinishChange,
+    "keep_environment": KeepEnvironment,
 }
 
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from slackwater.protocol.base import Failure, Fence, Message, Output, Record, ScriptEnded
 from slackwater.protocol.memory import Detour
+from slackwater.protocol.tokens import Tokens
 
 Made = tuple[int, int, int, int]  # a result's key, checksum, basis and meaning, as in Done
 Drawn = tuple[int, dict[int, str]]  # a key, and its Done.drew
@@ -199,6 +200,6 @@ class Describe(Message):
     key: int
 
 
-ToTasks = Run | Recall | Lease | File | ForgetFile | TokenHolders | Recorded | Restarting
+ToTasks = Run | Recall | Lease | File | ForgetFile | TokenHolders | Tokens | Recorded | Restarting
 _Ends = Done | Erred | Returned | ScriptEnded
-FromTasks = _Ends | Seceded | Describe | Renew | Output | Recorded | Restarting
+FromTasks = _Ends | Seceded | Describe | Renew | Output | Tokens | Recorded | Restarting

@@ -11,7 +11,7 @@ from slackwater.protocol.workers import FromWorker
 class Setup(Record):
     """The first frame down. Each further one is a Beat or Mail."""
 
-    token: str
+    tokens: Sequence[str]  # that a worker may prove
     certificate: bytes
     port: int  # on which the links were accepted
     name: str  # what this scheduler calls itself, if it has standbys
@@ -23,6 +23,7 @@ class Beat(Message):
 
     gather: float  # seconds between frames of reports, or 0 if none is to wait
     first: Sequence[int] = ()  # links whose reports pass those that queue
+    tokens: Sequence[str] = ()  # as in Setup
 
 
 class Mail(Message):

@@ -13,6 +13,7 @@ from slackwater.config.limits import STALL_SECONDS
 from slackwater.net.channel import Channel
 from slackwater.net.links import Purpose, connect
 from slackwater.protocol.coordination import Process
+from slackwater.protocol.tokens import Token
 from slackwater.system.liveness import has_ended
 
 PAUSE_SECONDS = 0.25
@@ -22,7 +23,7 @@ _PROCESS, _ENDED = Decoder(Process), Decoder(bool)
 
 
 async def watch_for_ended(
-    suspects: Callable[[], dict[Process, list[str]]], ended: Callable[[Process], None], token: str
+    suspects: Callable[[], dict[Process, list[str]]], ended: Callable[[Process], None], token: Token
 ) -> None:
     """Runs until it is cancelled. `suspects` gives each with the addresses of its neighbours."""
     checking: dict[Process, asyncio.Task[None]] = {}
@@ -43,7 +44,7 @@ async def watch_for_ended(
             await asyncio.sleep(PAUSE_SECONDS)
 
 
-async def _ask(address: str, process: Process, token: str) -> bool:
+async def _ask(address: str, process: Process, token: Token) -> bool:
     try:
         with contextlib.closing(await connect(address, token, Purpose.LIVENESS)) as channel:
             channel.send(process)

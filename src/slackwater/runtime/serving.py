@@ -10,6 +10,7 @@ from typing import Any
 from slackwater.net.channel import Channel
 from slackwater.net.handshake import Purpose
 from slackwater.net.listener import Handler, Listener, listen
+from slackwater.protocol.tokens import Token
 from slackwater.runtime import StartError
 from slackwater.runtime.liveness import answer_liveness
 
@@ -20,7 +21,7 @@ def cannot_listen(host: str, port: int, error: OSError) -> StartError:
 
 
 async def listen_or_refuse(
-    host: str, port: int, token: str, handle: Handler, max_connections: int
+    host: str, port: int, token: Token, handle: Handler, max_connections: int
 ) -> Listener:
     async def serve(channel: Channel, purpose: Purpose) -> None:
         if purpose is Purpose.LIVENESS:

@@ -39,6 +39,7 @@ from slackwater.protocol.base import Cause, Failure, Output, Ping, Rejected, sup
 from slackwater.protocol.clients import Change, ClientWelcome, Goodbye, ToClient
 from slackwater.protocol.parts import Joiner, Part
 from slackwater.protocol.sidecars import SidecarCall
+from slackwater.protocol.tokens import Tokens
 from slackwater.protocol.transfers import PutDone
 from slackwater.system.liveness import this_process
 
@@ -332,6 +333,7 @@ class Link:
         self._end_sidecars()  # they may have been cut too, or their scheduler be gone
         self.token, self.host = token, channel.local_host
         self.transfers.use(channel.address, token)
+        self.transfers.passes.tokens = frame[0].passes or [token]
         return channel, frame
 
     async def _converse(self, channel: Channel, frame: list[ToClient]) -> None:
@@ -398,6 +400,8 @@ class Link:
                 self.printer.show(message)
             elif isinstance(message, Ping):
                 self._schedulers.learn(message.schedulers)
+            elif isinstance(message, Tokens):
+                self.transfers.passes.tokens = message.tokens
             elif isinstance(message, Part):
                 if whole := self._parts.add(message):
                     self._handle(_FRAMES.decode(whole))

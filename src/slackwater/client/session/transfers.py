@@ -18,6 +18,7 @@ from slackwater.net.blobs import receive_result
 from slackwater.net.channel import framed
 from slackwater.net.links import Pool
 from slackwater.protocol.clients import Value
+from slackwater.protocol.tokens import Keyring
 from slackwater.protocol.transfers import Get, Put, PutDone
 
 PEERS_AT_ONCE = 8
@@ -44,6 +45,8 @@ class Transfers:
     def __init__(self) -> None:
         self._scheduler = self._token = ""
         self._pool = Pool(self._token, PEERS_AT_ONCE)
+        self.passes = Keyring()
+        self._to_workers = Pool(self.passes, PEERS_AT_ONCE)
         self._putting = asyncio.Semaphore(PEERS_AT_ONCE)
         self._avoid_until: dict[str, float] = {}
 
@@ -56,6 +59,7 @@ class Transfers:
 
     def close(self) -> None:
         self._pool.close()
+        self._to_workers.close()
 
     async def put(self, uploads: Uploads, seq: int) -> PutDone:
         """Returns the scheduler's refusal if it refuses one."""
@@ -97,7 +101,8 @@ class Transfers:
         values = [value for value in values if (value.key, value.checksum) not in fetched]
         for start in range(0, len(values), VALUES_PER_GET):
             wanted = values[start : start + VALUES_PER_GET]
-            async with self._pool.channel(address) as channel:
+            pool = self._pool if address == self._scheduler else self._to_workers
+            async with pool.channel(address) as channel:
                 channel.send(Get([(value.key, value.checksum) for value in wanted]))
                 for value in wanted:
                     view = np.empty(value.size, np.uint8).data  # unlike a bytearray, not zeroed

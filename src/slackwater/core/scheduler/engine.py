@@ -266,6 +266,10 @@ class Engine:
         if worker.resources:
             self.reservations.offered(worker)
 
+    def on(self, kind: type, handler: Callable[[Worker, Any], object]) -> None:
+        """For a kind of workers' message that a part above this one takes."""
+        self._handlers[kind] = handler
+
     def worker_said(self, worker: Worker, messages: list[workers.FromWorker]) -> None:
         if not worker.alive:
             return

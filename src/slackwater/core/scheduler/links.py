@@ -19,7 +19,7 @@ from slackwater.core.state.records import Session, Worker
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Message, Rejected
 from slackwater.protocol.store import UseStore
-from slackwater.protocol.viewers import key_for
+from slackwater.protocol.viewers import dashboard_key, key_for
 
 FREES_AT_ONCE = 20_000  # in one message, which a worker holds outside its ledger
 REVOKED = "its token has been revoked, or is not in the state folder; ask an operator for a new one"
@@ -99,7 +99,7 @@ class Links:
     def client_spoke(self, event: ClientSpoke) -> None:
         link, messages = event.link, event.messages
         if link not in self.sessions and messages and isinstance(messages[0], clients.ClientHello):
-            self._welcome_client(link, messages[0], event.ticket)
+            self._welcome_client(link, messages[0], event.ticket, event.token)
         if (session := self.sessions.get(link)) is not None:
             self._clients.said(session, messages)
 
@@ -219,6 +219,7 @@ class Links:
         if strangers:
             self._engine.bequests.may_have(worker)
         self._names.introduce(worker)
+        self._clients.access.introduce(worker)
         self._coordination.worker_joined(worker, hello.held_locks)
         if newcomer.later:
             self._engine.worker_said(worker, newcomer.later)
@@ -241,17 +242,20 @@ class Links:
         is_twin = old and new and not self._engine.membership.is_expected_back(rival)
         return rival if is_twin else None
 
-    def _welcome_client(self, link: Link, hello: clients.ClientHello, ticket: int) -> None:
+    def _welcome_client(
+        self, link: Link, hello: clients.ClientHello, ticket: int, token: str
+    ) -> None:
         if self._is_fenced(link, hello.superseded):
             return
         if self._clients.is_suspended(ticket):
             return self._reject(link, Rejected(SUSPENDED, final=False))
-        if not self._clients.accepts(ticket):
+        keys = self._durable.keys
+        if not self._clients.still_accepts(ticket, token):
             if hello.met and self._names.strangers([hello.met]):
                 return self._reject(link, Rejected(UNKNOWN_TOKEN, final=False))
             self._clients.turned_away(hello)
             return self._reject(link, Rejected(REVOKED))
-        session, identity = self._clients.join(hello, ticket), self.identity
+        session, identity = self._clients.join(hello, ticket, token), self.identity
         distinct, warnings = {}, []
         if session is not None:
             environments = self._engine.environments
@@ -263,14 +267,16 @@ class Links:
             self.sessions[link], self._link_of[session] = session, link
         user = session.user if session else ""
         own = session.principal.ticket if session and session.by_token else 0
+        key = dashboard_key(keys.stored.users_key if ticket else token)
         welcome = clients.ClientWelcome(
             identity.instance,
             session.seq if session else -1,
             [identity.versions, *distinct.values()],
             identity.dashboard_port,
-            key_for(identity.dashboard_key, user, own) if ticket else identity.dashboard_key,
+            key_for(key, user, own) if ticket else key,
             user,
             warnings,
+            keys.passes(ticket),
         )
         self._greetings.append((link, [welcome]))
 

@@ -203,6 +203,12 @@ class SchedulerMachine:
     def accepts(self, ticket: int) -> bool:
         return self.clients.accepts(ticket)
 
+    def has_users(self) -> bool:
+        """With tokens of their own, or tasks that were submitted with one."""
+        return bool(self.durable.tickets) or any(
+            e.session.by_token for e in self.cluster.jobs.values()
+        )
+
     def may_put(self, ticket: int, put: Put) -> bool:
         """A user uploads only under its own sessions' keys, and changes no stored literal."""
         session, user = (
@@ -251,6 +257,7 @@ class SchedulerMachine:
         cluster.last_run = max(event.instance, cluster.last_run)
         self.durable.end_replay()
         self.names.lead(event.instance)
+        self.questions.access.lead(event.users_key)
         self.engine.storing.lead(event.instance)
         if event.is_restored:
             self.engine.folder_is_old()

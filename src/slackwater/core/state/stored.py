@@ -7,6 +7,7 @@ a step in `former.state`. Which workers hold a result is never written.
 
 from __future__ import annotations
 
+from collections.abc import Sequence
 from enum import IntEnum
 from typing import Any, NamedTuple, cast
 
@@ -57,6 +58,7 @@ class Shelf(IntEnum):
     ENVIRONMENT = 28  # name: a session's number; kept while it is here, or has tasks
     UPGRADES = 29
     JURIES = 30  # those whose truces may be extending a lease
+    KEYS = 35  # tokens, and who may use which environment
     SCRIPT = 40  # name: its driver's key
     OUTPUT = 41  # name: a number of its own; a piece of what a script has printed
 
@@ -120,6 +122,7 @@ class StoredFile(Struct, array_like=True, tag="UploadFile"):
     session: int = 0
     user: str = ""
     environment: str = ""  # of a plugin's client. It reaches the workers that match this
+    kept_out: Sequence[str] = ()  # the environments that were kept for others when it came
 
 
 class StoredUser(Struct, array_like=True):
@@ -130,6 +133,14 @@ class StoredUser(Struct, array_like=True):
     kept_quota: int = 0
     min_slots: int = 0
     max_slots: int = 0
+
+
+class StoredKeys(Struct, array_like=True):
+    users_key: str = ""
+    tokens: list[str] = field(default_factory=list)  # the cluster's, once changed; newest first
+    ended: list[str] = field(default_factory=list)  # digests of former ones
+    outliving: dict[int, list[str]] = field(default_factory=dict)  # made from those, by ticket
+    kept: dict[str, list[str]] = field(default_factory=dict)  # an environment's only users
 
 
 class StoredItem(Struct, array_like=True):
@@ -308,6 +319,7 @@ _DECODERS: dict[int, Decoder[Any]] = {
     Shelf.STORE: Decoder(StoredStore),
     Shelf.OBJECT: Decoder(StoredObject),
     Shelf.USER: Decoder(StoredUser),
+    Shelf.KEYS: Decoder(StoredKeys),
     Shelf.FOLDER: Decoder(StoredFolder),
     Shelf.HEAD: Decoder(Head),
     Shelf.ITEM: Decoder(StoredItem),

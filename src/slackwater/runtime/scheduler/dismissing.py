@@ -13,6 +13,7 @@ from slackwater.core.scheduler.base.events import Dismissed
 from slackwater.core.scheduler.base.leases import Missing
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.net.links import Purpose, connect
+from slackwater.protocol.tokens import Token
 from slackwater.protocol.truces import Fenced
 from slackwater.system.liveness import time_used
 
@@ -22,7 +23,7 @@ _FENCED = Decoder(Fenced)
 
 
 async def dismiss_missing(
-    machine: SchedulerMachine, handle: Callable[[Dismissed], None], token: str
+    machine: SchedulerMachine, handle: Callable[[Dismissed], None], token: Token
 ) -> None:
     """Runs until it is cancelled."""
     trying: set[Missing] = set()
@@ -53,7 +54,7 @@ async def _stands_still(missing: Missing, seconds: float) -> bool:
     return True
 
 
-async def _is_told(missing: Missing, token: str, is_replaced: bool) -> bool:
+async def _is_told(missing: Missing, token: Token, is_replaced: bool) -> bool:
     """Its own port may still be in reach. If another worker has that now, the first has ended.
 
     A refusal may be a firewall's, so it counts only once a successor at that host has got through.

@@ -19,6 +19,7 @@ from msgspec.msgpack import Decoder
 from slackwater.net.channel import Channel, wrap
 from slackwater.net.handover import HandedOver
 from slackwater.net.handshake import Purpose
+from slackwater.protocol.tokens import Keyring
 from slackwater.protocol.trunk import Beat, Mail, Setup
 from slackwater.protocol.workers import Inventory, Register
 from slackwater.runtime.scheduler.switchboard import (
@@ -43,6 +44,7 @@ class LinkProcess:
     def __init__(self, trunk: Channel, setup: Setup) -> None:
         self._trunk = trunk
         self._setup = setup
+        self._keys = Keyring(*setup.tokens)
         self._loop = asyncio.get_running_loop()
         self._news = asyncio.Event()
         self._board = Switchboard(setup.first_link, self._news.set)
@@ -53,7 +55,7 @@ class LinkProcess:
     async def run(self, chute: socket.socket) -> None:
         """Returns when the scheduler has gone."""
         setup = self._setup
-        listener = HandedOver(chute, setup.token, self._serve, MOST_CONNECTIONS, setup.port)
+        listener = HandedOver(chute, self._keys, self._serve, MOST_CONNECTIONS, setup.port)
         listener.use_certificate(setup.certificate)
         async with asyncio.TaskGroup() as group:
             duties = group.create_task(self._pass_on()), group.create_task(self._beat())
@@ -66,6 +68,7 @@ class LinkProcess:
             self._board.send(order)
         else:
             self._gather, self._board.first = order.gather, set(order.first)
+            self._keys.tokens = list(order.tokens)
 
     async def _serve(self, channel: Channel, purpose: Purpose) -> None:
         if purpose is Purpose.PROBE:

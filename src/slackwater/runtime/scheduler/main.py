@@ -29,12 +29,13 @@ from slackwater.net.certificate import make_certificate
 from slackwater.net.channel import Channel
 from slackwater.net.interfaces import direct_host, reachable_name
 from slackwater.net.links import Purpose
-from slackwater.observe.access import dashboard_key
+from slackwater.net.tokens import new_token
 from slackwater.observe.server import serve_dashboard
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Message, Output, Ping, Rejected
 from slackwater.protocol.plugins import LastWords
 from slackwater.protocol.tasks import Lease
+from slackwater.protocol.tokens import WORKER_TICKET
 from slackwater.protocol.trunk import Setup
 from slackwater.runtime import StartError
 from slackwater.runtime.liveness import watch_for_ended
@@ -92,18 +93,19 @@ class Scheduler:
     ) -> None:
         self._leading = leading
         self._settings = settings
-        self._token = token
+        self._keys = keys = machine.durable.keys
+        keys.give(token)
         self._journal = journal
         self._machine = machine
         self._stopped = stopped
         self._loop = asyncio.get_running_loop()
         self._listening: asyncio.Future[None] = self._loop.create_future()
         self._recent = Recent(settings.state_dir)
-        self._relay = Relay(machine, self._handle, journal, token, leading)
+        self._relay = Relay(machine, self._handle, journal, leading)
         if leading is not None:
             leading.confirm = self._written
         self._errands = Errands()
-        self._sidecars = Sidecars(self._errands, settings.trusted_networks)
+        self._sidecars = Sidecars(self._errands, settings, machine)
         self._polling = Polling()
         self._workers = WorkerLinks(self._hear_worker, self._wake, self._refusal)
         self._silence: dict[Channel, float] = {}  # of each client, in pings
@@ -119,31 +121,39 @@ class Scheduler:
         self._backlog = self._tick_took = self._steps_took = 0.0
         self._decided = self._read_for = 0.0  # when it last did, and for how long since
 
-    async def run(self, ready: Callable[[int, int], None], porter_bytes: int = 0) -> None:
+    async def run(
+        self,
+        ready: Callable[[int, int], None],
+        porter_bytes: int = 0,
+        publish: Callable[[int, str], None] = lambda port, token: None,
+    ) -> None:
         settings, host, certificate = self._settings, self._settings.host, make_certificate()
         await adopt(settings.store, self._machine.cluster.objects)
+        keys = self._keys
         async with contextlib.AsyncExitStack() as stack:
             try:
                 pages = await serve_dashboard(
-                    settings, self._token, self._ask, self._machine.accepts
+                    settings,
+                    lambda: [*keys.tokens, keys.stored.users_key],
+                    self._ask,
+                    self._machine.accepts,
                 )
             except OSError as error:
                 raise cannot_listen(host, settings.dashboard_port, error) from None
             stack.push_async_callback(pages.close)
-            hints, key = self._recent.read(), dashboard_key(self._token)
             marker = Path(settings.state_dir, RESTORED_FILE)
             self._handle(
                 events.Lead(
                     time.time_ns(),
-                    hints,
+                    self._recent.read(),
                     certificate,
                     versions(),
                     pages.port,
-                    key,
                     bool(self._leading),
                     stack.enter_context(noting_crashes(settings.state_dir)),
                     porter_bytes,
                     is_restored := marker.exists(),
+                    new_token(),
                 )
             )
             if is_restored:
@@ -153,7 +163,7 @@ class Scheduler:
             if self._stopped.done():
                 return self._stopped.result()
             listener = await listen_or_refuse(
-                host, settings.port, self._token, self._serve, MOST_CONNECTIONS
+                host, settings.port, keys, self._serve, MOST_CONNECTIONS
             )
             stack.callback(self._workers.close)
             stack.callback(listener.close)
@@ -165,16 +175,23 @@ class Scheduler:
             if not self._leading and (own := settings.contact_address or direct_host(host)):
                 direct = contact_of(settings.contact_address, own, listener.port)
                 self._workers.announce(Ping(direct=(direct, self._folder)))
-            self._workers.setup = Setup(self._token, certificate, listener.port, self._name, 0)
+
+            def use_tokens() -> None:
+                tokens = [*keys.workers.tokens, *keys.tokens]
+                self._workers.setup = Setup(tokens, certificate, listener.port, self._name, 0)
+                publish(listener.port, keys.tokens[0])
+
+            use_tokens()
+            self._machine.questions.access.published = use_tokens
             listener.divert = self._workers.divert
             self._errands.start(
                 watch_for_ended(
                     self._machine.suspects,
                     lambda process: self._handle(events.ProcessEnded(process)),
-                    self._token,
+                    keys.workers,
                 )
             )
-            self._errands.start(dismiss_missing(self._machine, self._handle, self._token))
+            self._errands.start(dismiss_missing(self._machine, self._handle, keys.workers))
             self._errands.start(self._relay.keep_literals_whole())
             gc.freeze()
             ready(listener.port, pages.port)
@@ -202,11 +219,12 @@ class Scheduler:
         return self._handle(events.Inspect(verb, arguments))
 
     async def _serve(self, channel: Channel, purpose: Purpose) -> None:
+        is_users = channel.ticket not in (0, WORKER_TICKET)
         try:
             if purpose is Purpose.DATA:
                 return await self._relay.serve(channel)
             if purpose is Purpose.PACKAGE:
-                return None if channel.ticket else await self._relay.packages.serve(channel)
+                return None if is_users else await self._relay.packages.serve(channel)
             if purpose is Purpose.VACANCY:  # this one leads, and waits for no operator
                 return
             if purpose is Purpose.FOLDER:
@@ -214,9 +232,7 @@ class Scheduler:
             if purpose is Purpose.PROBE:  # and then it may go on as a control link
                 channel.send(self._name)
             if purpose is Purpose.SIDECAR:
-                if self._machine.accepts(channel.ticket):
-                    await self._sidecars.serve(channel, self._machine.links.identity.instance)
-                return
+                return await self._sidecars.serve(channel)
             if purpose is Purpose.STANDBY:
                 if self._leading and not channel.ticket:
                     await self._leading.serve(channel, self._relay.expected, self._machine.blob_of)
@@ -230,9 +246,11 @@ class Scheduler:
             async with asyncio.timeout(HELLO_SECONDS):
                 (hello,) = await channel.receive(_HELLO)
             if isinstance(hello, clients.ClientHello):
+                if channel.ticket == WORKER_TICKET:
+                    return channel.send([Rejected("the workers' token is of no use to a client")])
                 await self._serve_client(channel, hello)
-            elif channel.ticket:
-                channel.send([Rejected("a worker needs the cluster's own token, not a user's")])
+            elif is_users:
+                channel.send([Rejected("a worker needs the workers' own token, not a user's")])
             elif isinstance(hello, LastWords):
                 with contextlib.suppress(OSError):
                     (hello,) = await channel.receive(_LAST_WORDS)
@@ -286,7 +304,7 @@ class Scheduler:
         all of it while workers queue."""
         self._silence[channel] = 0
         began = time.thread_time()
-        self._handle(events.ClientSpoke(channel, messages, channel.ticket))
+        self._handle(events.ClientSpoke(channel, messages, channel.ticket, channel.token))
         if messages and type(messages[-1]) is clients.Collect:
             self._polling.client_waits()
         if (spent := time.thread_time() - began) > HEAVY_SECONDS:

@@ -22,6 +22,7 @@ from slackwater.net.channel import Channel, framed
 from slackwater.net.links import Pool
 from slackwater.protocol.base import as_checksum
 from slackwater.protocol.exchanges import GetSections
+from slackwater.protocol.tokens import WORKER_TICKET
 from slackwater.protocol.transfers import ABSENT, Blob, Get, Put, PutDone, Vouch
 from slackwater.runtime.scheduler import backups
 from slackwater.runtime.scheduler.failover.leading import Leading
@@ -48,7 +49,6 @@ class Relay:
         machine: SchedulerMachine,
         handle: Callable[[Event[None]], None],
         journal: Journal,
-        token: str,
         leading: Leading | None = None,
     ) -> None:
         self._machine = machine
@@ -57,7 +57,7 @@ class Relay:
         self._uploads = Uploads(journal)
         self._arrivals = Arrivals(machine.cluster, machine.engine.quota)
         self._shelved = Shelved(journal, leading.spare if leading else None)
-        self._pool = Pool(token, 0)
+        self._pool = Pool(machine.durable.keys.workers, 0)
         self._leading = leading
         self._mending = Mending(journal.literals, self)
         self._errands = Errands()
@@ -77,7 +77,7 @@ class Relay:
 
         while True:
             request = await channel.receive(_REQUEST, REQUEST_BYTES)
-            if not self._machine.accepts(channel.ticket):
+            if not self._machine.clients.still_accepts(channel.ticket, channel.token):
                 return
             if isinstance(request, Put) and not self._machine.may_put(channel.ticket, request):
                 return
@@ -91,7 +91,8 @@ class Relay:
             elif isinstance(request, GetSections):
                 await self._send_sections(channel, request)
             elif isinstance(request, Vouch):
-                channel.send(not channel.ticket and self._machine.accepts(request.ticket))
+                is_worker = channel.ticket in (0, WORKER_TICKET)
+                channel.send(is_worker and self._machine.accepts(request.ticket))
             elif objection := self._arrivals.admit(request):
                 async for _ in _pieces(channel, request.size):
                     pass  # the client reads its answer only once it has sent them all

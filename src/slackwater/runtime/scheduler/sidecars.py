@@ -15,10 +15,12 @@ from functools import partial
 
 from msgspec.msgpack import Decoder
 
-from slackwater.config.settings import NETWORKS_VARIABLE
+from slackwater.config.settings import NETWORKS_VARIABLE, SchedulerSettings
+from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.net.channel import Channel, wrap
-from slackwater.net.tokens import TOKEN_VARIABLE
+from slackwater.net.tokens import TOKEN_VARIABLE, token_path
 from slackwater.protocol.sidecars import SidecarCall
+from slackwater.protocol.tokens import WORKER_TICKET
 from slackwater.runtime.serving import Errands
 
 _BYTES = Decoder(bytes)
@@ -28,8 +30,8 @@ _CALL = Decoder(SidecarCall)
 class _Sidecar:
     """One process that takes calls in turn. The next call replaces it if it has ended."""
 
-    def __init__(self, environment: dict[str, str]) -> None:
-        self._environment = environment
+    def __init__(self, environment: dict[str, str], hidden: list[str]) -> None:
+        self._start = partial(_start, environment, hidden)
         self._turn = asyncio.Lock()
         self._running: tuple[Channel, subprocess.Popen[bytes]] | None = None
 
@@ -38,7 +40,7 @@ class _Sidecar:
             if self._running and self._running[0].closed:
                 await self.end()
             try:
-                channel, _ = self._running = self._running or await _start(self._environment)
+                channel, _ = self._running = self._running or await self._start()
                 channel.send(call)
                 return await channel.receive(_BYTES)
             except OSError:
@@ -61,24 +63,42 @@ class _Latest:
 
 
 class Sidecars:
-    """A client's own process lasts as long as its session, and the shared one as the scheduler."""
+    """A client's own process lasts as long as its session, and the shared one as the scheduler.
 
-    def __init__(self, errands: Errands, trusted_networks: str) -> None:
+    Once there are users, all but an operator's own are confined, or any user could take the token.
+    """
+
+    def __init__(
+        self, errands: Errands, settings: SchedulerSettings, machine: SchedulerMachine
+    ) -> None:
         environment = {name: value for name, value in os.environ.items() if name != TOKEN_VARIABLE}
         self._errands = errands
-        self._new = partial(_Sidecar, environment | {NETWORKS_VARIABLE: trusted_networks})
-        self._shared = self._new()
+        self._machine = machine
+        self._environment = environment | {NETWORKS_VARIABLE: settings.trusted_networks}
+        secrets = settings.state_dir, token_path(0).parent, settings.scheduler_file
+        self._secrets = [os.path.expanduser(each) for each in secrets if each]
+        self._shared = {is_confined: self._new(is_confined) for is_confined in (False, True)}
         self._latest: dict[tuple[int, int, bool], _Latest] = {}  # by session, ticket and `shared`
 
-    async def serve(self, client: Channel, instance: int) -> None:
-        while (call := await client.receive(_CALL)).instance == instance:
-            latest = self._latest.get(key := (call.session, client.ticket, call.shared))
+    def _new(self, is_confined: bool) -> _Sidecar:
+        return _Sidecar(self._environment, self._secrets if is_confined else [])
+
+    def _first_for(self, call: SidecarCall, ticket: int) -> _Sidecar:
+        has_users = self._machine.has_users()
+        return self._shared[has_users] if call.shared else self._new(has_users and bool(ticket))
+
+    async def serve(self, client: Channel) -> None:
+        machine, ticket = self._machine, client.ticket
+        while (call := await client.receive(_CALL)).instance == machine.links.identity.instance:
+            if ticket == WORKER_TICKET or not machine.clients.still_accepts(ticket, client.token):
+                return
+            latest = self._latest.get(key := (call.session, ticket, call.shared))
             if call.pickled is None:
                 if latest and latest.number == call.number:
                     self._give_up(self._latest.pop(key))
                 continue
             if latest is None or latest.number < call.number:
-                sidecar = latest.sidecar if latest else self._shared if call.shared else self._new()
+                sidecar = latest.sidecar if latest else self._first_for(call, ticket)
                 answer = asyncio.create_task(sidecar.call(call.pickled))
                 latest = self._latest[key] = _Latest(sidecar, call.number, answer)
             latest.answer.add_done_callback(partial(_send_answer, client))
@@ -88,7 +108,7 @@ class Sidecars:
             self._give_up(self._latest.pop(key))
 
     def _give_up(self, latest: _Latest) -> None:
-        if latest.sidecar is not self._shared:
+        if latest.sidecar not in self._shared.values():
             latest.answer.cancel()
             self._errands.start(latest.sidecar.end())
 
@@ -100,11 +120,13 @@ def _send_answer(client: Channel, answer: asyncio.Task[bytes | None]) -> None:
         client.send(answer.result())
 
 
-async def _start(environment: dict[str, str]) -> tuple[Channel, subprocess.Popen[bytes]]:
+async def _start(
+    environment: dict[str, str], hidden: list[str]
+) -> tuple[Channel, subprocess.Popen[bytes]]:
     ours, theirs = socket.socketpair()
     with theirs:
         return await wrap(ours), subprocess.Popen(
-            [sys.executable, "-m", "slackwater.task.sidecar", str(theirs.fileno())],
+            [sys.executable, "-m", "slackwater.task.sidecar", str(theirs.fileno()), *hidden],
             stdin=subprocess.DEVNULL,
             pass_fds=[theirs.fileno()],
             env=environment,

@@ -32,9 +32,16 @@ log = logging.getLogger(__name__)
 
 
 def run_scheduler(
-    settings: SchedulerSettings, token: str, ready: Callable[[int, int], None], address: str
+    settings: SchedulerSettings,
+    token: str,
+    ready: Callable[[int, int], None],
+    address: str,
+    publish: Callable[[int, str], None],
 ) -> None:
-    """`ready` gets the two ports once it serves. `address` is for other schedulers."""
+    """`ready` gets the two ports once it serves. `address` is for other schedulers.
+
+    `publish` gets the port and the newest token before that, and after each change.
+    """
     # Tasks are untracked, but their lists are not, so only the young are collected routinely.
     sys.setswitchinterval(0.0005)  # a commit takes the GIL back a dozen times, and results wait
     gc.set_threshold(2_000, 1 << 30, 1 << 30)
@@ -55,7 +62,9 @@ def run_scheduler(
         if not settings.etcd:
             begin_alone(settings, journal)
             machine = build(journal.load())
-            return await Scheduler(settings, token, journal, machine, stopped).run(ready, porter)
+            return await Scheduler(settings, token, journal, machine, stopped).run(
+                ready, porter, publish
+            )
         _check_ports(settings)
         standby = Standby(settings, address, token, journal, build, now)
         winning: asyncio.Future[Any] = asyncio.create_task(standby.win(partial(end, stopped)))
@@ -64,7 +73,9 @@ def run_scheduler(
             return stopped.result()
         machine, leading = winning.result()
         with contextlib.closing(leading):
-            await Scheduler(settings, token, journal, machine, stopped, leading).run(ready, porter)
+            await Scheduler(settings, token, journal, machine, stopped, leading).run(
+                ready, porter, publish
+            )
 
     with contextlib.closing(_open_journal(settings)) as journal:
         uvloop.run(main(journal))

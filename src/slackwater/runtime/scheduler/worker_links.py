@@ -116,7 +116,7 @@ class WorkerLinks:
         refusal: Callable[[], Rejected | None],
     ) -> None:
         """`wake` is called when there is news to `read`, and `refusal` for each new link."""
-        self.setup = Setup("", b"", 0, "", 0)  # for link processes; due before the first `divert`
+        self.setup = Setup((), b"", 0, "", 0)  # for link processes; due before the first `divert`
         self.board = Switchboard(1, self._arrived)
         self.open: set[int] = set()
         self.busy_workers = 0
@@ -251,7 +251,7 @@ class WorkerLinks:
             self.board.first = set(self.read_first)
             self.board.beat()
             for trunk in self._trunks:
-                trunk.send(Beat(self.board.gather, self.read_first))
+                trunk.send(Beat(self.board.gather, self.read_first, self.setup.tokens))
         for trunk in self._trunks:
             trunk.quiet_ticks += not trunk.has_news
             if trunk.quiet_ticks > 1:

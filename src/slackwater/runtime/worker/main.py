@@ -40,6 +40,7 @@ from slackwater.protocol.observing import Probe, Probed
 from slackwater.protocol.plugins import LastWords, PluginState
 from slackwater.protocol.store import Deposit, Deposited, UseStore
 from slackwater.protocol.tasks import Erred, Run
+from slackwater.protocol.tokens import Keyring, Tokens
 from slackwater.protocol.truces import Farewell
 from slackwater.runtime import StartError
 from slackwater.runtime.serving import cannot_listen, end, listen_or_refuse, stop_on_error
@@ -109,14 +110,14 @@ class Worker:
     """Reports what happens to the machine, and carries out what it decides. It decides nothing."""
 
     def __init__(
-        self, scheduler: str, settings: WorkerSettings, token: str, on_losses: OnLosses
+        self, scheduler: str, settings: WorkerSettings, first_token: str, on_losses: OnLosses
     ) -> None:
         self._on_losses, self._process_id = on_losses, int.from_bytes(os.urandom(7))
         self._schedulers = schedulers = Schedulers(
             scheduler, as_worker=True, file=settings.scheduler_file
         )
         self._settings = settings
-        self._token = token
+        self._token = token = Keyring(first_token)
         self._loop = asyncio.get_running_loop()
         self._stopped: asyncio.Future[None] = self._loop.create_future()
         self._arena = arena = Arena(
@@ -337,6 +338,9 @@ class Worker:
             elif isinstance(message, Ping):
                 self._schedulers.learn(message.schedulers)
                 self._schedulers.direct = message.direct or self._schedulers.direct
+            elif isinstance(message, Tokens):
+                self._token.tokens = message.tokens
+                self._answer(message)
             elif isinstance(message, Rejected):
                 if message.final:
                     raise StartError(f"the scheduler refused this worker: {message.reason}")
@@ -352,7 +356,7 @@ class Worker:
             self._machine.handle(message, now)
         self._step()
 
-    def _answer(self, answer: Probed | Deposited | Intent) -> None:
+    def _answer(self, answer: Probed | Deposited | Intent | Tokens) -> None:
         self._unsent.append(answer)
         self._send()
 

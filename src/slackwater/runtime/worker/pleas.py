@@ -13,6 +13,7 @@ from slackwater.config.limits import KIB, STALL_SECONDS
 from slackwater.core.worker.effects import Call
 from slackwater.core.worker.machine import WorkerMachine
 from slackwater.net.links import Pool
+from slackwater.protocol.tokens import Token
 from slackwater.protocol.truces import Fence, Fenced, Plea, Truce
 from slackwater.runtime.serving import Errands
 
@@ -24,7 +25,7 @@ _TRUCE = Decoder(Truce)
 class Pleas:
     """Has links of its own, so that no plea waits behind a result."""
 
-    def __init__(self, machine: WorkerMachine, token: str, step: Callable[[], None]) -> None:
+    def __init__(self, machine: WorkerMachine, token: Token, step: Callable[[], None]) -> None:
         self._machine = machine
         self._step = step
         self._pool = Pool(token, IDLE_LINKS)

@@ -23,7 +23,6 @@ from slackwater.core.worker.processes.process import Process
 from slackwater.core.worker.rereading import UNREADABLE_SECONDS
 from slackwater.net.own_schedulers import Signpost
 from slackwater.net.schedulers import Schedulers
-from slackwater.net.tokens import task_token
 from slackwater.protocol.base import Output, session_of
 from slackwater.protocol.intents import Intent
 from slackwater.protocol.live import Loaded
@@ -49,6 +48,7 @@ from slackwater.protocol.slots import (
     ToSlot,
     stand_ins_of,
 )
+from slackwater.protocol.tokens import Keyring, task_token
 from slackwater.runtime import StartError
 from slackwater.runtime.measures import anonymous_memory
 from slackwater.runtime.serving import Errands
@@ -94,7 +94,7 @@ class SlotDriver:
         step: Callable[[], None],
         congested: Callable[[], bool],
         schedulers: Schedulers,
-        token: str,
+        token: Keyring,
         sightings: Sightings,
         board: SharedBoard,
     ) -> None:
@@ -366,7 +366,7 @@ class SlotDriver:
         if isinstance(message, NeedAccess):
             if slot.task is None:  # it is ending
                 return
-            token = task_token(self._token, session_of(slot.task.run.key))
+            token = task_token(self._token.tokens[0], session_of(slot.task.run.key))
             addresses, asker = ",".join(self._schedulers.addresses), slot.task.run
             self._signpost.show(self._schedulers.addresses)
             process.tell(Access(addresses, token, asker.depth, asker.key))

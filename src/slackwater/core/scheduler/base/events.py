@@ -42,11 +42,11 @@ class Lead(Event[None]):
     certificate: bytes = b""
     versions: dict[str, str] = field(default_factory=dict)
     dashboard_port: int = 0
-    dashboard_key: str = ""
     replicated: bool = False  # it has, or may have, standbys
     refused: list[str] = field(default_factory=list)  # see `culprits`
     porter_bytes: int = 0  # see UseStore
     is_restored: bool = False  # its operator has marked the state folder as a backup
+    users_key: str = field(default="", repr=False)  # random, for a state folder that has none
 
 
 @dataclass(slots=True)
@@ -72,6 +72,7 @@ class ClientSpoke(Event[None]):
     link: Link
     messages: list[clients.FromClient]
     ticket: int = 0  # of the token that the link proved, or 0 for the cluster's own
+    token: str = field(default="", repr=False)
 
 
 @dataclass(slots=True)

@@ -10,6 +10,7 @@ from math import inf
 from msgspec.structs import replace
 
 from slackwater.core.scheduler.base.tuning import PATIENCE_SECONDS
+from slackwater.core.scheduler.clients.access import Proof
 from slackwater.core.scheduler.clients.intake import Intake, NoRoom
 from slackwater.core.scheduler.clients.questions import Questions
 from slackwater.core.scheduler.clients.revoked import RevokedWork
@@ -24,13 +25,13 @@ from slackwater.protocol import clients as link
 from slackwater.protocol.base import TASK_TICKET, Cause, Failure, Ping
 from slackwater.protocol.coordination import Coordinate, Process
 from slackwater.protocol.parts import Joiner, Part
+from slackwater.protocol.tokens import WORKER_TICKET
 
 HEARING_SECONDS = 2.5  # after a client's last word; an idle one pings more often than this
 
 
 @dataclass(slots=True)
-class _Connection:
-    ticket: int  # of the user's token, or 0 for the cluster's own
+class _Connection(Proof):
     parent: Session | None  # whose task this client is in
     sent: int  # as in its hello
     inbox: deque[link.FromClient] = field(default_factory=deque)
@@ -62,6 +63,8 @@ class Clients:
         self._failing_for = 0.0
         self._heard_at = -inf
         self._culprits: set[str] = set()
+        self.access = questions.access
+        self.access.proofs = self._connections
         questions.scripts.drivers.end_clients = self._end_for_good
 
     def refuse(self, names: list[str]) -> None:
@@ -79,6 +82,13 @@ class Clients:
             return not parent.is_revoked or bool(parent.tasks)  # which others still want
         return not ticket or (ticket in self._durable.tickets and not self.is_suspended(ticket))
 
+    def still_accepts(self, ticket: int, token: str) -> bool:
+        """What a link has proved may have been revoked or replaced since."""
+        keys = self._durable.keys
+        if ticket == WORKER_TICKET:
+            return token in keys.workers.tokens
+        return self.accepts(ticket) if ticket else not token or token in keys.tokens
+
     def is_suspended(self, ticket: int) -> bool:
         return ticket in self._durable.folder.suspended and ticket in self._durable.tickets
 
@@ -90,7 +100,7 @@ class Clients:
         """It calls to give back the locks that it held when its token stopped working."""
         self._coordination.hand_back([hello.session, *hello.former], hello.unsettled)
 
-    def join(self, hello: link.ClientHello, ticket: int = 0) -> Session | None:
+    def join(self, hello: link.ClientHello, ticket: int = 0, token: str = "") -> Session | None:
         """None if the number can't be used: its session has ended, or is another user's."""
         durable, number = self._durable, hello.session
         if parent := self._parent(ticket):
@@ -110,7 +120,7 @@ class Clients:
         session.operator = not ticket
         self._engine.environments.joined(session, hello.environment, parent)
         session.outbox.clear()
-        self._connections[session] = _Connection(ticket, parent, hello.sent)
+        self._connections[session] = _Connection(ticket, token, parent, hello.sent)
         if parent and hello.process:
             self._in_tasks[session] = hello.process
         if parent:
@@ -202,7 +212,7 @@ class Clients:
             if not (
                 self._is_in_use(each.parent) or self._coordination.has_receipts(session)
                 if each.parent
-                else self.accepts(each.ticket)
+                else self.still_accepts(each.ticket, each.token)
             )
         ]
 

@@ -20,8 +20,9 @@ from slackwater.core.state.specs import Specs
 from slackwater.core.state.stored import Shelf, StoredFile, batch_row
 from slackwater.protocol import clients as link
 from slackwater.protocol.base import Cause, Failure, session_of
+from slackwater.protocol.environments import NAME, parts
 from slackwater.protocol.kits import KIT_FILE
-from slackwater.protocol.plugins import PLUGIN_SUFFIX
+from slackwater.protocol.plugins import PLUGIN_SUFFIX, owner_of
 
 
 class NoRoom(Exception):
@@ -172,6 +173,8 @@ class Intake:
                 file = StoredFile(0, name, change.content, session.number, session.user)
                 if name.endswith(PLUGIN_SUFFIX):
                     file.environment = self._environments.wanted_by(session)
+                if owner_of(name) or not name.endswith(PLUGIN_SUFFIX):  # or else it is everyone's
+                    file.kept_out = self._durable.files.closed_to(session.user)
                 self._names.upload(file)
             case link.Unreadable():
                 raise _Refusal(change.reason)
@@ -215,6 +218,12 @@ class Intake:
             self._check_batch(session, specs)
             if mismatch := self._environments.objection(session, specs.unusual):
                 raise _Mismatch(mismatch)
+            name = parts(session.environment).get(NAME)
+            if name in self._durable.files.closed_to(session.user):
+                raise _Mismatch(
+                    f"the environment {name!r} is kept for other users, and you are "
+                    f"{session.user}: see `slackwater environment`"
+                )
             submit.user, submit.by_token = session.user, session.by_token
             submit.files = self._files_for(session, submit)
             blob = batch_row(submit, specs.packed, len(specs.keys))

@@ -13,6 +13,7 @@ from slackwater.core.replicas.orders import Order, OrderFailed, PastQuota
 from slackwater.core.scheduler.accounts import note_failure
 from slackwater.core.scheduler.base.chores import Chore, pieces
 from slackwater.core.scheduler.clients import long_answers
+from slackwater.core.scheduler.clients.access import Access
 from slackwater.core.scheduler.clients.reports import Reports
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
@@ -39,6 +40,10 @@ _FOR_OPERATORS = {
     q.GiveUp: "retire workers",
     q.SetUser: "change users",
     q.TrustTokens: "change users",
+    q.UserToken: "see users' tokens",
+    q.ChangeToken: "change that token",
+    q.FinishChange: "change that token",
+    q.KeepEnvironment: "keep an environment",
     q.DeleteUnclaimed: "delete unclaimed results",
 }
 CLOSING_SECONDS = 3.0  # for which a cancellation waits for its job's client to answer
@@ -60,6 +65,7 @@ class Questions:
     def __init__(self, engine: Engine, durable: Durable, names: Names, reports: Reports) -> None:
         self.replicated = False  # then only a write shows that this scheduler still leads
         self.scripts = Scripts(engine, durable)
+        self.access = Access(engine, durable)
         self._cluster = engine.cluster
         self._engine = engine
         self._durable = durable
@@ -133,7 +139,7 @@ class Questions:
             self._cluster.note("error", None, None, f"{pending.question!r:.200}: {answer.error}")
         unsure = self.replicated or self._cluster.history.written < self._names.last_write
         question = pending.question
-        is_journalled = isinstance(question, _JOURNALLED) or is_promise(question)
+        is_journalled = isinstance(question, (_JOURNALLED, q.AboutAccess)) or is_promise(question)
         if is_journalled or (unsure and isinstance(question, _ABOUT_NAMES)):
             self._cluster.history.reply_when_durable(pending.session, answer)
         elif isinstance(question, q.HasWhat | q.WhoHas) and long_answers.is_long(answer):
@@ -245,6 +251,8 @@ class Questions:
                 return self._names.trust_tokens()
             case q.SetUser():
                 return self._set_user(question)
+            case _ if isinstance(question, q.AboutAccess):
+                return self.access.answer(asker, question)
         raise NotImplementedError(question)
 
     def _workers(self, asker: Session, question: q.Workers) -> Order:

@@ -12,6 +12,7 @@ from slackwater.core.scheduler.durable.holds import Holds
 from slackwater.core.scheduler.durable.scripts import ScriptRows
 from slackwater.core.scheduler.durable.shared import Shared
 from slackwater.core.scheduler.engine import Engine
+from slackwater.core.state.keys import Keys
 from slackwater.core.state.records import Batch, Session
 from slackwater.core.state.specs import Specs
 from slackwater.core.state.stored import (
@@ -44,6 +45,7 @@ class Durable:
         self.batches: dict[int, Batch] = {}
         self.datasets: dict[str, tuple[int, StoredDataset]] = {}  # with their rows' names
         self.tickets: dict[int, User] = {}
+        self.keys = Keys()
         self.roster: list[str] = []  # as last read back
         self.folder = StoredFolder()
         self.holds = Holds(engine)
@@ -102,6 +104,9 @@ class Durable:
                 self._set_file(name, value)
             case Shelf.USER:
                 self._set_user(value)
+            case Shelf.KEYS:
+                self.keys.apply(value)
+                self.files.keep(value.kept)
             case Shelf.ITEM:
                 self.shared.apply_item(name, value)
             case Shelf.RECEIPT:
@@ -144,6 +149,7 @@ class Durable:
             Shelf.DATASET: dict(self.datasets.values()),
             Shelf.FILE: self.files.versions,
             Shelf.FOLDER: {0: self.folder},
+            Shelf.KEYS: {0: self.keys.stored},
             Shelf.JURIES: {0: self._engine.leases.juries.stored},
             Shelf.STORE: {0: self._cluster.objects.store},
             Shelf.OBJECT: self._cluster.objects.rows,

@@ -13,7 +13,7 @@ from slackwater.core.state.stored import StoredFile
 from slackwater.core.state.users import number_of
 from slackwater.protocol.base import session_of
 from slackwater.protocol.clients import Submit
-from slackwater.protocol.environments import differing
+from slackwater.protocol.environments import NAME, differing, parts
 from slackwater.protocol.kits import KIT_FILE, Kit, read_kit
 from slackwater.protocol.plugins import PLUGIN_SUFFIX, for_any_environment
 from slackwater.protocol.tasks import File, ForgetFile
@@ -34,6 +34,7 @@ class Files:
         self._newest_for_all = 0
         self._kit_versions: dict[tuple[str, bytes], int] = {}  # the latest, by user and content
         self._cluster = cluster
+        self._kept: dict[str, list[str]] = {}  # see StoredKeys
         self._batches: dict[int, _View] = {}
         self._views: Counter[_View] = Counter()
         self._arriving: dict[Job, _View] = {}  # jobs with further batches to come
@@ -62,12 +63,26 @@ class Files:
             message = self.message(version, worker, is_new=True) if file else ForgetFile(version)
             self._cluster.tell(worker, message)
 
-    def message(self, version: int, worker: Worker, is_new: bool = False) -> File:
+    def message(self, version: int, worker: Worker, is_new: bool = False) -> File | ForgetFile:
         """To a worker of another environment, a plugin is one that has been withdrawn."""
-        file = self.versions[version]
-        content = file.content if self._reaches(file, worker.environment) else b""
+        file, name = self.versions[version], parts(worker.environment).get(NAME)
+        is_barred = name in file.kept_out and name in self.closed_to(file.user)
+        if is_barred and not file.name.endswith(PLUGIN_SUFFIX):
+            return ForgetFile(version)
+        content = file.content if self._reaches(file, worker.environment) and not is_barred else b""
         user = number_of(file.user)
         return File(file.name, content, version, file.session, user, is_new, file.user)
+
+    def closed_to(self, user: str) -> list[str]:
+        """The environments that are kept for others."""
+        return [name for name, users in self._kept.items() if user not in users]
+
+    def keep(self, kept: dict[str, list[str]]) -> None:
+        before, self._kept = self._kept, kept
+        for worker in self._cluster.workers.values() if kept != before else ():
+            for version, file in sorted(self.versions.items()):
+                if parts(worker.environment).get(NAME) in file.kept_out:
+                    self._cluster.tell(worker, self.message(version, worker))
 
     def reaches(self, file: StoredFile, session: Session) -> bool:
         return self._reaches(file, session.environment)

@@ -25,6 +25,7 @@ from slackwater.core.scheduler.leadership.succession import (
 from slackwater.core.state.stored import Head
 from slackwater.net.links import Purpose, connect
 from slackwater.protocol.standby import Peer
+from slackwater.protocol.tokens import Token
 from slackwater.runtime import StartError
 from slackwater.runtime.scheduler.failover.etcd import Etcd
 from slackwater.runtime.scheduler.failover.standing import GIVING_UP, is_new_name, named
@@ -41,7 +42,7 @@ class Candidacy:
         settings: SchedulerSettings,
         peer: Peer,
         standing: Standing,
-        token: str,
+        token: Token,
         workers: Callable[[], list[str]],
     ) -> None:
         """`workers` gives the addresses of those that the folder knows."""

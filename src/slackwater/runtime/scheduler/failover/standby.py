@@ -31,6 +31,7 @@ from slackwater.core.scheduler.leadership.succession import (
     next_step,
 )
 from slackwater.core.scheduler.machine import SchedulerMachine
+from slackwater.core.state.keys import Keys
 from slackwater.core.state.stored import EXPENDABLE, Row, Shelf, decode
 from slackwater.net.channel import Channel
 from slackwater.net.handshake import is_local
@@ -98,14 +99,15 @@ class Standby:
     ) -> None:
         self._settings = settings
         self._address, self._peer = address, this_peer(settings, address)
+        self._keys = Keys(token)
+        self._follow_keys(journal.load(Shelf.KEYS))
         self._candidacy = Candidacy(
-            settings, self._peer, standing_of(journal), token, self._workers
+            settings, self._peer, standing_of(journal), self._keys.workers, self._workers
         )
         port = settings.dashboard_port or plan_port(
             settings.host, settings.state_dir, settings.port
         )
         self._dashboard = f"{address.removeprefix('tcp://').rpartition(':')[0]}:{port}"
-        self._token = token
         self._journal = journal
         self._build = build
         self._now = now
@@ -128,7 +130,7 @@ class Standby:
         followed, vacant_since, candidacy = "", inf, self._candidacy
         with (
             contextlib.closing(Etcd(self._settings.etcd, self._settings.cluster_name)) as etcd,
-            contextlib.closing(Vacancy(self._settings, self._token, candidacy.go_on)) as vacancy,
+            contextlib.closing(Vacancy(self._settings, self._keys, candidacy.go_on)) as vacancy,
         ):
             while True:
                 if following and following.done():
@@ -223,7 +225,7 @@ class Standby:
     async def _follow(self, leader: str) -> None:
         try:
             ours = await asyncio.to_thread(self._journal.literals.contents)
-            self._to_leader = channel = await connect(leader, self._token, Purpose.STANDBY)
+            self._to_leader = channel = await connect(leader, self._keys, Purpose.STANDBY)
         except (WrongToken, WrongVersion) as error:
             raise StartError(f"can't be a standby: {error}") from None
         except OSError:
@@ -297,6 +299,7 @@ class Standby:
                 case Commit(number, replaces_all):
                     self._folder = Ancestry() if replaces_all else self._folder
                     self._folder.apply(rows)
+                    self._follow_keys(rows)
                     self._writing.append(time.monotonic())
                     self._has_data |= any(row[0] in _DATA and row[2] for row in rows)
                     stored = rows + self._note_rivals(message.rivals) if replaces_all else rows
@@ -311,6 +314,11 @@ class Standby:
                     self._unapplied += [rows[at : at + step] for at in range(0, len(rows), step)]
                     rows = []
             self._candidacy.has_watched = is_heir
+
+    def _follow_keys(self, rows: Iterable[Row]) -> None:
+        for row in rows:
+            if row[0] == Shelf.KEYS and row[2]:
+                self._keys.apply(decode(*row).value)
 
     def _note_rivals(self, rivals: list[Peer]) -> list[Row]:
         """The leader is the first."""

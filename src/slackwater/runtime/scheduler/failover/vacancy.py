@@ -14,6 +14,7 @@ from slackwater.net.certificate import make_certificate
 from slackwater.net.channel import Channel
 from slackwater.net.links import Purpose, connect
 from slackwater.net.listener import Listener
+from slackwater.protocol.tokens import Token
 from slackwater.runtime.serving import listen_or_refuse
 
 log = logging.getLogger(__name__)
@@ -25,7 +26,9 @@ _ORDER, _REASON = Decoder(bool), Decoder(str)
 class Vacancy:
     """A caller says whether to go on, and is told why this scheduler was waiting."""
 
-    def __init__(self, settings: SchedulerSettings, token: str, go_on: Callable[[], None]) -> None:
+    def __init__(
+        self, settings: SchedulerSettings, token: Token, go_on: Callable[[], None]
+    ) -> None:
         self._settings, self._token, self._go_on = settings, token, go_on
         self._listener: Listener | None = None
         self._reason = ""

@@ -25,6 +25,7 @@ from slackwater.net.links import Purpose, connect
 from slackwater.net.schedulers import CROWD_SECONDS, Schedulers
 from slackwater.protocol.base import as_checksum
 from slackwater.protocol.kits import ENTRY, Package, Seek
+from slackwater.protocol.tokens import Token
 from slackwater.protocol.transfers import PIECE_BYTES, Get
 from slackwater.runtime.serving import Errands
 
@@ -44,7 +45,7 @@ class Packages:
     """`stored` is given a package's digest with "" once it is whole, or else after each try."""
 
     def __init__(
-        self, folder: Path, schedulers: Schedulers, token: str, stored: Callable[[str, str], None]
+        self, folder: Path, schedulers: Schedulers, token: Token, stored: Callable[[str, str], None]
     ) -> None:
         self.address = ""  # at which peers reach this worker
         self._folder = folder

@@ -22,6 +22,7 @@ from slackwater.net.links import Pool, Purpose
 from slackwater.net.schedulers import Schedulers
 from slackwater.protocol.exchanges import GetSections
 from slackwater.protocol.store import IN_STORE
+from slackwater.protocol.tokens import Token
 from slackwater.protocol.transfers import ABSENT, Blob, Follow, Get, Piece, Vouch
 from slackwater.protocol.truces import Fence, Fenced, Plea, Truce
 from slackwater.runtime.worker.arena import Arena
@@ -61,7 +62,7 @@ class Peers:
         spill: SpillFile,
         sections: Sections,
         schedulers: Schedulers,
-        token: str,
+        token: Token,
         report: Callable[[Event], None],
         step: Callable[[], None],
         answer: Callable[[Plea | Fence], Truce | Fenced],

@@ -21,6 +21,7 @@ from slackwater.net.channel import Channel
 from slackwater.net.links import Pool
 from slackwater.net.schedulers import Schedulers
 from slackwater.protocol.exchanges import NOWHERE, Blocks, GetSections, Holders
+from slackwater.protocol.tokens import Token
 from slackwater.protocol.workers import Awaited
 from slackwater.runtime.serving import Errands
 from slackwater.runtime.worker.arena import Arena
@@ -107,7 +108,7 @@ class Gathering:
         sections: Sections,
         threads: Threads,
         schedulers: Schedulers,
-        token: str,
+        token: Token,
         ended: Callable[[Received | Awaited], None],
     ) -> None:
         self.address = ""  # this worker's own
