@@ -1,7 +1,5 @@
 """Changing the cluster's token, and keeping an environment for some users."""
 
-import pytest
-
 from slackwater.core.scheduler.base import events
 from slackwater.core.state.keys import Keys
 from slackwater.core.state.stored import StoredKeys
@@ -87,21 +85,6 @@ def test_what_was_made_from_the_former_token_lasts_only_for_its_holders():
     _, keys = started(desk, "a third, given at the start")
     assert keys.tokens == ["a third, given at the start"]
     assert user_token(OLD, 5) in keys.accepted(5) and bobs in keys.accepted(6)
-
-
-@pytest.mark.parametrize(
-    "verb, arguments",
-    [
-        ("change_token", {"token": NEW}),
-        ("finish_change", {}),
-        ("user_token", {"name": "ann"}),
-        ("keep_environment", {"name": "risk"}),
-    ],
-)
-def test_a_user_can_give_none_of_these_orders(verb, arguments):
-    desk, _ = started()
-    desk.client(1).ask("set_user", name="ann", ticket=5)
-    assert "only an operator" in desk.client(2, ticket=5).ask(verb, **arguments).error
 
 
 def test_a_kept_environment_takes_no_tasks_and_no_code_from_others():

@@ -60,6 +60,10 @@ QUESTIONS = {
     "delete_unclaimed": ({}, OPERATORS),
     "set_user": ({"name": "ann", "weight": 9}, OPERATORS),
     "trust_tokens": ({}, OPERATORS),
+    "user_token": ({"name": "ann"}, OPERATORS),
+    "change_token": ({"token": "n" * 32}, OPERATORS),
+    "finish_change": ({}, OPERATORS),
+    "keep_environment": ({"name": "risk"}, OPERATORS),
 }
 CHANGES = {
     "publish over": (clients.Publish, "table", [], b"other", True),
