@@ -5,6 +5,7 @@ import contextlib
 import numpy as np
 import pandas as pd
 
+from tests.random_programs import odd_sources
 from tests.random_programs.sources import MOST_ROWS, Sources
 
 
@@ -47,6 +48,19 @@ def write_rows(w):
     w.add(program.rows_of(program.frames[-1]))
     for _ in range(2):
         program.answer()
+
+
+def write_files(w):
+    """Untidy files are read, and a few steps follow."""
+    if w.chance(0.2):
+        w.add("dask.config.set({'dataframe.convert-string': False})")
+    program = _OfOddFiles(w)
+    w.add(f"see({program.frames[0]}[{program.frames[0]}.k.notnull()].compute())")
+    steps = [program.filtered, program.assigned, program.by_row, program.totals, program.moved]
+    for _ in range(w.randint(0, 2)):
+        program.step(steps)
+    w.add(program.rows_of(program.frames[-1]))
+    w.add(program.written(program.frames[-1]))
 
 
 def write_groups(w):
@@ -398,3 +412,9 @@ class _Program(Sources):
         seen = f"see({read}.compute())"
         changed = f"{frame}.map_partitions(lambda part: part.iloc[::-1])"
         return f"{frame}.{write}); {seen}; {changed}.{write}{again}); {seen}"
+
+
+class _OfOddFiles(_Program):
+    def source(self, is_table):
+        text = odd_sources.source(self.w)
+        return text and self.keep(text)

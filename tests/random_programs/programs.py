@@ -24,6 +24,7 @@ KINDS = {
     "frames": frames.write,
     "joins": frames.write_joins,
     "rows": frames.write_rows,
+    "files": frames.write_files,
     "groups": frames.write_groups,
     "sorts": frames.write_sorts,
     "arrays": arrays.write,
@@ -31,6 +32,7 @@ KINDS = {
 }
 PRELUDE = """
 import dask, dask.array as da, dask.dataframe as dd, numpy as np, pandas as pd, xarray as xr
+from tests.random_programs import odd_inputs
 from tests.random_programs.functions import *
 from tests.random_programs.inputs import cube, table, write_dataset, write_table, write_zarr
 """
