@@ -11,7 +11,7 @@ def source(w):
     """The text of a frame with columns `k` and `j`, or None if its files could not be written."""
     folder = f"IN + '/{w.name('t')}'"
     writer, arguments, read = w.one(_csv, _csv, _parquet, _parquet, _json)(w)
-    if not w.add(f"odd_inputs.{writer}({folder}, SO, {arguments})"):
+    if not w.add(f"{writer}({folder}, SO, {arguments})"):
         return None
     return read.replace("PATH", folder)
 

@@ -32,7 +32,7 @@ KINDS = {
 }
 PRELUDE = """
 import dask, dask.array as da, dask.dataframe as dd, numpy as np, pandas as pd, xarray as xr
-from tests.random_programs import odd_inputs
+from tests.random_programs.odd_inputs import write_csv, write_json, write_parquet
 from tests.random_programs.functions import *
 from tests.random_programs.inputs import cube, table, write_dataset, write_table, write_zarr
 """
