@@ -72,6 +72,8 @@ def _parquet(data):
 def _plain(values):
     if isinstance(values, pd.arrays.NumpyExtensionArray) and values.dtype.kind == "O":
         return np.asarray(values)  # None and NaN differ
+    if str(values.dtype) == "string_view[pyarrow]":  # which can't be filtered
+        values = values.astype("large_string[pyarrow]")
     values = values[~np.asarray(values.isna())]
     if isinstance(values, pd.arrays.ArrowExtensionArray):
         return values.__arrow_array__()

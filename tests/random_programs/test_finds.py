@@ -1,9 +1,15 @@
 """What random programs have found."""
 
+import random
+
 import dask.dataframe as dd
 import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
 
-from slackwater.dask_compat.batches import sizes
+from slackwater.dask_compat.batches import sizes, texts
+from tests.batches import programs
 from tests.exchange.test_differential import check, describe_frame
 
 
@@ -12,3 +18,27 @@ def test_an_empty_partition_whose_categories_are_too_large(monkeypatch):
     rows = pd.DataFrame({"k": range(9), "c": pd.Categorical(range(9), range(2000))})
     frame = dd.from_pandas(rows.astype({"k": float}), 1)
     check(lambda: frame.set_index("k", divisions=[0, 10, 20, 21]), describe_frame, all_hops=[1])
+
+
+def test_a_file_with_views_of_text_is_read_in_batches(tmp_path, monkeypatch):
+    words = pa.array([f"a long word, {n}" for n in range(900)], pa.string_view())
+    pq.write_table(pa.table({"t": words, "n": [*range(899), None]}), tmp_path / "a.parquet")
+
+    def build():
+        frame = dd.read_parquet(tmp_path)
+        return frame[frame.n > 5]
+
+    assert programs.check(monkeypatch, random.Random(0), build, cap=30_000)["_Parquet"]
+
+
+@pytest.mark.parametrize("end", ["\r", "~"])
+def test_batches_of_text_are_as_long_whatever_ends_its_lines(end, tmp_path, monkeypatch):
+    def build():
+        frame = dd.read_csv(tmp_path / "a.csv", blocksize=None, lineterminator=end)
+        return frame[frame.n > 5]
+
+    (tmp_path / "a.csv").write_text(end.join(["n", *map(str, range(2000))]), newline="")
+    rows, parsed = [], texts._Csv._parsed
+    monkeypatch.setattr(texts._Csv, "_parsed", lambda *a: rows.append(a[-1]) or parsed(*a))
+    programs.check(monkeypatch, random.Random(0), build, cap=15_000)
+    assert min(rows) > 500

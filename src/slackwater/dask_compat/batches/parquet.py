@@ -237,8 +237,10 @@ class _Parquet(File):
                 rows.append(pc.index(column.is_null(), True).as_py())
         if rows:
             earlier = [] if self.witnesses is None else [self.witnesses]
-            joined = pa.concat_tables([*earlier, *(table.take([at]) for at in sorted({*rows}))])
-            self.witnesses = joined.unify_dictionaries().combine_chunks()
+            joined = pa.concat_tables([*earlier, *(table.slice(at, 1) for at in sorted({*rows}))])
+            # These are copies, as `take` would make, but that refuses Arrow's views of text.
+            columns = [pa.concat_arrays(each.chunks) for each in joined.unify_dictionaries()]
+            self.witnesses = pa.Table.from_arrays(columns, schema=joined.schema)
         return self._widths() != before
 
     def _widths(self) -> list[int]:

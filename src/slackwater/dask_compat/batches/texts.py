@@ -58,7 +58,9 @@ def read_csv(read: Any, text: Any, part: Any, column: Any, **options: Any) -> An
     read = partial(read.func, **read.keywords, part=part, **options)
     if fits:
         return Handed(read(start) if column is None else read(start)[column])
-    return _Csv(column, read, text, min(len(start), MIB) // max(start.count(b"\n", 0, MIB), 1))
+    ends = b"\n", b"\r", (read.keywords["kwargs"].get("lineterminator") or "\n").encode()
+    lines = max(1, *(start.count(each, 0, MIB) for each in ends))
+    return _Csv(column, read, text, min(len(start), MIB) // lines)
 
 
 @dataclass
