@@ -98,6 +98,7 @@ WITH = {
     "empty file": lambda folder: open(folder / "new", "w").close(),
     "remove": lambda folder: os.remove(folder / "old"),
     "rename": lambda folder: os.rename(folder / "old", folder / "new"),
+    "hard link": lambda folder: os.link(folder / "old", folder / "new"),
     "truncate": lambda folder: os.truncate(folder / "old", 1),
     "clear": shutil.rmtree,
     "program": lambda _: subprocess.run(["true"], check=True),
