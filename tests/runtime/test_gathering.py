@@ -1,28 +1,33 @@
 """A gather over real links, whose holders fail."""
 
 import asyncio
+from pathlib import Path
 from types import SimpleNamespace
 
 from msgspec.msgpack import Decoder
 from runtime.test_sections import Holder
 
 from slackwater.config.limits import MIB
+from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker.effects import Copy, Gather, Redirect
 from slackwater.exchange import blocks, steps
 from slackwater.net.bulk import Threads
 from slackwater.net.listener import listen
 from slackwater.protocol.exchanges import NOWHERE, GetSections
 from slackwater.runtime.worker.arena import Arena
+from slackwater.runtime.worker.spill.file import SpillFile
 from slackwater.runtime.worker.transfer.shuffle import Gathering
 
 SECTION = 1
 
 
-def gathered(tmp_path, script):
+def gathered(tmp_path, script, on_disk=False):
     """`script` has a holder that answers and one that never does. Returns the blocks served."""
     holder, arena, served = Holder(tmp_path, 0), Arena(64 * MIB), []
     expected = steps.section(holder.blocks, SECTION)
-    copy = Copy(99, blocks.GATHERED_HEAD + len(expected), 0, offset=0)
+    spill = SpillFile(WorkerSettings(spill_dir=str(tmp_path / "reader")), arena)
+    place = {"disk" if on_disk else "offset": 0}
+    copy = Copy(99, blocks.GATHERED_HEAD + len(expected), 0, **place)
 
     async def main():
         ends, asked = asyncio.Queue(), asyncio.Event()
@@ -31,6 +36,8 @@ def gathered(tmp_path, script):
             while True:
                 request = await channel.receive(Decoder(GetSections))
                 served.extend(key for key, _ in request.blocks)
+                if on_disk:  # holders are then asked one at a time
+                    asked.set()
                 await holder.sections.serve(channel, request)
 
         async def ignore(channel, _):
@@ -42,7 +49,7 @@ def gathered(tmp_path, script):
         sound, silent = (f"tcp://127.0.0.1:{each.port}" for each in ports)
         schedulers = SimpleNamespace(leader=silent)
         gathering = Gathering(
-            64 * MIB, 1, arena, None, None, Threads(1), schedulers, "t", ends.put_nowait
+            64 * MIB, 1, arena, spill, None, Threads(1), schedulers, "t", ends.put_nowait
         )
 
         async def gather(holders, then=None):
@@ -59,6 +66,8 @@ def gathered(tmp_path, script):
                 each.close()
 
     asyncio.run(main())
+    if on_disk:
+        arena.view(0, copy.size)[:] = Path(spill.path).read_bytes()[: copy.size]
     found = blocks.contents(arena.view(blocks.GATHERED_HEAD, len(expected)))
     assert sorted(bytes(each) for each, _ in found) == sorted(
         bytes(each) for each, _ in blocks.contents(memoryview(expected))
@@ -91,3 +100,12 @@ def test_it_turns_from_a_silent_holder_to_another_and_asks_for_nothing_twice(tmp
         return await gather(halves, then=[(sound, holder.wanted)])
 
     assert gathered(tmp_path, script) == list(range(30))
+
+
+def test_a_gather_to_disk_turns_from_a_holder_whose_turn_has_not_come(tmp_path, monkeypatch):
+    async def script(gather, holder, sound, silent):
+        halves = [(sound, holder.wanted[:15]), (silent, holder.wanted[15:])]
+        return await gather(halves, then=[(sound, holder.wanted)])
+
+    monkeypatch.setattr("random.shuffle", lambda _: None)
+    assert gathered(tmp_path, script, on_disk=True) == list(range(30))

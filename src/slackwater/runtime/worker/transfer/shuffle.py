@@ -192,10 +192,11 @@ class Gathering:
         return next(failed, lacking)
 
     async def _ask(self, progress: _Progress, section: int, holder: str, wanted: Blocks) -> bool:
+        link = self._links.setdefault(holder, asyncio.Lock())
         self._link_users[holder] += 1
         try:
             turn = progress.turn if progress.on_disk else contextlib.nullcontext()
-            async with turn, self._links.setdefault(holder, asyncio.Lock()), self._turns:
+            async with turn, link, self._turns:
                 if holder == self.address:
                     return await self._copy_own(progress, section, wanted)
                 return await self._fetch(progress, GetSections(section, wanted, holder))
