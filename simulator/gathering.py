@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING
 from simulator.clock import Violation
 from simulator.transfers import Transfer
 from simulator.work import Task
+from slackwater.config.limits import LEAST_TIMED_BYTES
 from slackwater.core.worker import events
 from slackwater.core.worker.effects import Copy, Gather, Redirect
 from slackwater.protocol.exchanges import NOWHERE, Blocks, Holders, MeasureSections, SectionSizes
@@ -59,8 +60,8 @@ class Pieces(Transfer):
             size = self.size * len(on_disk) // len(copies)
             seconds = max(seconds, reading := holder.host.disk.carry(size))
             holder.count_reading(reading)
-            if size >= LEAST_TIMED_RANGE * len(on_disk):
-                holder.after(reading, holder._measured_disk)
+            if (timed := max(size, LEAST_TIMED_RANGE * len(on_disk))) >= LEAST_TIMED_BYTES:
+                holder.after(reading, holder._measured_disk, timed / max(size, 1))
             holder.report(events.ReadBack(size))
         damaged = [copy for copy in on_disk if not holder.is_intact_on_disk(copy)]
         for copy in damaged:

@@ -243,8 +243,9 @@ class Worker(Peer):
         rates = disk or health.disk_rate, network or health.network_rate
         self.report(events.Rates(*rates, 1 << 50, health.sent, health.reading))
 
-    def _measured_disk(self) -> None:
-        rate = self.host.disk.rate / max(self.host.disk.slowdowns)
+    def _measured_disk(self, credit: float = 1.0) -> None:
+        """Small reads count for `credit` times their bytes."""
+        rate = self.host.disk.rate / max(max(self.host.disk.slowdowns) / credit, 1.0)
         # No real rate comes twice, and the scheduler takes one that does for old news.
         self._measured(disk=rate + (rate == self.machine.health.disk_rate))
 

@@ -62,11 +62,19 @@ def _slowly(cluster: Cluster, task: Task, worker: Worker, slow: Slowness) -> flo
     if task.key in worker.held:
         return HOPELESS_SECONDS  # it is being made again so as not to be read from here
     seconds, moving = task.group.seconds * slow.tasks, 0.0
-    if slow.disk > 1 and worker.load > FILLING and worker.health.disk_rate:
-        moving = 2 * memory_growth(task, worker) / worker.health.disk_rate
+    if slow.disk > 1 and worker.health.disk_rate:
+        moving = _spilled_for(task, worker) / worker.health.disk_rate
     if slow.link > 1:
         crossing = sum(dep.size for dep in task.deps if dep.task.exchange)
         if (users := task.result.dependents) and users[0].exchange:
             crossing += max(memory_growth(task, worker), 0)
         moving = max(moving, crossing * slow.link / cluster.network_rate)
     return HOPELESS_SECONDS if moving * worker.slots > seconds else seconds
+
+
+def _spilled_for(task: Task, worker: Worker) -> int:
+    """The bytes that its disk would move: for what the task leaves, or to let it run at all."""
+    arriving = sum(dep.size for dep in task.deps if dep.key not in worker.held and not dep.hot)
+    peak = worker.in_memory + (len(worker.assigned) + 1) * task.group.size + arriving
+    left = 2 * memory_growth(task, worker) if worker.load > FILLING else 0
+    return max(left, min(peak - worker.health.room, task.group.size + arriving))

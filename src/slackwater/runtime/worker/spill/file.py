@@ -53,7 +53,7 @@ COMPLAINT_SECONDS = 60.0  # between lines in the log about failed reads
 PIECE_BYTES = 8 * MIB  # in one call; a read is checksummed piece by piece, while that is in cache
 BUFFER_BYTES = 2 * RUN_BYTES  # for bytes that don't go straight between the arena and the disk
 TIMED_SECONDS = 0.5  # reads are measured together, until they have taken this or fill a piece
-LEAST_TIMED_RANGE = 64 * KIB  # on average, of those that are read together
+LEAST_TIMED_RANGE = 64 * KIB  # a healthy disk takes about as long for any that is smaller
 BUFFERS_SHARE = 128  # of the cap, for the threads' buffers, if that makes them larger
 MOST_STREAMED = MIB + 64 * KIB  # in one piece, to a peer
 NO_REPORTS = Unrecorded()
@@ -165,9 +165,12 @@ class SpillFile:
         return self._readers.submit(self._read_all, copies)
 
     def read_ranges(self, ranges: list[int]) -> None:
-        """On the caller's thread. Large ones are timed, as an exchange may end without a write."""
+        """On the caller's thread. They are timed, as an exchange may end without a write.
+
+        A small range counts for the bytes that its seek is worth.
+        """
         size, began = sum(ranges[1::3]), time.monotonic()
-        timed = size if size >= LEAST_TIMED_RANGE * len(ranges) // 3 else 0
+        timed = max(size, LEAST_TIMED_RANGE * len(ranges) // 3)
         self._reading += 1
         with self.hangs.watching(), self.rate.awaiting(timed, began):
             read_ranges(self.descriptor, ranges)
