@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from math import inf
+
 from slackwater.protocol.base import Failure, Fence, Message, Output, Record, ScriptEnded
 from slackwater.protocol.memory import Detour
 from slackwater.protocol.tokens import Tokens
@@ -45,6 +47,7 @@ class Run(Message):
     linger_ms: int = 0  # for which its Done may wait for others, as the scheduler is busy
     longest: int = 0  # seconds that a similar task of much scratch has run
     room_elsewhere: int = 0  # the most that any worker could give it, or 0 if it must not move
+    took: float = 0.0  # the most seconds that a similar task has, or 0 if too few have ended
     # Its particulars, which are set only if it has options or has finished before.
     sets_up: bool = False  # it runs in the parent of the task processes, which inherit what it did
     is_personal: bool = False  # if it `sets_up`: only for its user, who is no operator
@@ -76,6 +79,7 @@ class Renew(Message):
 
     asked: float  # on the worker's own clock
     seconds: float = 0.0  # that it must last, if the link is so slow that the usual won't do
+    patience: float = inf  # seconds from now, past which only a unanimous truce will extend it
 
 
 class Lease(Message):

@@ -3,9 +3,14 @@
 A *truce* is a time before which no scheduler gives up a worker whose lease is stamped later than a
 *floor*. A majority of a *jury* makes one, and any worker may pass it on. Stamps and floors are
 times on the clock of the scheduler that chose the jury.
+
+A worker whose runs should soon end has little *patience*: after that it needs every juror's promise.
+So any one juror can fence it, though most have vanished.
 """
 
 from __future__ import annotations
+
+from math import inf
 
 from slackwater.protocol.base import Message
 
@@ -45,6 +50,7 @@ class Truce(Message):
     seconds: float
     floor: float
     seat: int = NO_SEAT  # that promises
+    unanimous: float = -inf  # the seconds of it that every juror has promised
 
 
 class Fence(Message):

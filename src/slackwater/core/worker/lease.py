@@ -2,10 +2,13 @@
 
 from __future__ import annotations
 
+from collections import deque
+from collections.abc import Callable, Iterable
 from math import inf
 
 from slackwater.config.limits import HOLD_SECONDS
 from slackwater.core.worker.effects import Leased
+from slackwater.core.worker.records import Task
 from slackwater.core.worker.store import Store
 from slackwater.core.worker.truces import PLEA_SECONDS, SHORT_SHARE, Truces
 from slackwater.protocol.tasks import Lease, Renew
@@ -15,6 +18,7 @@ RENEWALS = 8  # in the length of one lease
 FIRST_SECONDS = 0.4  # between requests, until one has been answered
 ROUND_TRIPS = 3  # that a lease must last, or a slow link would bring only lapsed ones
 WARY_SECONDS = 120.0  # for which a delay that lapsed a lease is expected again
+LEAST_PATIENCE, PATIENCE_TIMES = 10.0, 4  # seconds, and times what its runs should take
 
 
 class Leasing:
@@ -24,10 +28,14 @@ class Leasing:
     has lapsed, the driver ends the runs that had begun, and only a scheduler can grant another.
     """
 
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Store, tasks: Callable[[], Iterable[Task]] = tuple) -> None:
+        """`tasks` gives all that the worker has, oldest first."""
         self.truces = Truces(store)
         self.jury: Jury | None = None
         self._store = store
+        self._tasks = tasks
+        self._oldest: tuple[int, float] = (0, 0.0)  # the number of that run, and since when
+        self._patience: deque[tuple[float, float]] = deque()  # by Renew, from the latest answered
         self._asked = -inf
         self._unanswered = inf  # since when
         self._pause = FIRST_SECONDS
@@ -63,7 +71,8 @@ class Leasing:
         if store.now >= self._asked + self._pause and store.connected:
             self._asked = store.now
             round_trip = max(self._round_trip, self._worst * (store.now < self._wary_until))
-            store.outbox.append(Renew(store.now, ROUND_TRIPS * round_trip))
+            store.outbox.append(Renew(store.now, ROUND_TRIPS * round_trip, patience := self._need()))
+            self._patience.append((store.now, patience))
             self._unanswered = min(self._unanswered, store.now)
         is_late = store.now > self._unanswered + PLEA_SECONDS or not store.connected
         if is_late and store.now >= self.short_at:
@@ -81,6 +90,8 @@ class Leasing:
         self._round_trip, self._pause = self._store.now - lease.asked, lease.seconds / RENEWALS
         self._granted, self._stamp = lease.asked, lease.stamp
         self._unanswered = inf if lease.asked == self._asked else lease.asked
+        while self._patience and self._patience[0][0] < lease.asked:
+            self._patience.popleft()
         self._last_until(lease.asked + lease.seconds)
 
     def appointed(self, jury: Jury) -> None:
@@ -96,8 +107,11 @@ class Leasing:
 
     def extend(self) -> None:
         assert self.jury is not None
-        ends, floor = self.truces.seek(self.jury.number)
+        ends, unanimous, floor = self.truces.seek(self.jury.number)
         if self._stamp > floor:
+            # The scheduler may have heard any of those requests last.
+            patience = min((seconds for _, seconds in self._patience), default=0.0)
+            ends = max(min(ends, self._granted + patience), unanimous)
             self._last_until(min(ends, self._granted + self.jury.longest))
 
     @property
@@ -111,6 +125,20 @@ class Leasing:
         if self.jury is None or not self.left:
             return inf
         return self._ends - SHORT_SHARE * self.jury.seconds
+
+    def _need(self) -> float:
+        """Enough patience to end its runs. There is no bound for one that is costly to kill."""
+        now, longest = self._store.now, 0.0
+        for task in self._tasks():
+            if not task.run.took or task.run.once or task.has_seceded or task.had_effect:
+                return inf
+            if not longest:
+                if task.run.number != self._oldest[0]:
+                    self._oldest = task.run.number, now
+                longest = now - self._oldest[1]
+            if task.run.took > longest:
+                longest = task.run.took
+        return max(PATIENCE_TIMES * longest, LEAST_PATIENCE) if longest else inf
 
     def _last_until(self, ends: float) -> None:
         if ends > self._ends:

@@ -85,7 +85,7 @@ class WorkerMachine:
         self._effects, self._outbox = store.effects, store.outbox
         self.slots = slots = Slots(settings.slots, store)
         self._pausing = pausing = Pausing(settings, store, slots, self._pause_changed)
-        self._leasing = leasing = Leasing(store)
+        self._leasing = leasing = Leasing(store, lambda: self.assigned.values())
         self._tasks = tasks = Tasks(store, slots, pausing, cards or Untaken(), leasing.hurry)
         self.health, self.assigned, self.board = pausing.health, tasks.assigned, tasks.board
         self._offering = Offering(store, slots, tasks.board, 1 - settings.pause_at)

@@ -21,7 +21,8 @@ class _Standing:
 
     jury: Jury | None = None
     floor: float = -inf  # the highest that it has heard of
-    ends: float = -inf  # of the truce
+    ends: float = -inf  # of the truce,
+    unanimous: float = -inf  # and of the part that every juror has promised
     promised: float = -inf  # by itself, until then
     promises: dict[int, float] = field(default_factory=dict)  # that it has been given, by seat
     pleaded: float = -inf  # when
@@ -48,19 +49,20 @@ class Truces:
             if (jury := standing.jury) and jury.seat != NO_SEAT and jury.peers:
                 self.needed_until = self._store.now + jury.seconds * SHORT_SHARE
 
-    def seek(self, number: int) -> tuple[float, float]:
-        """The end and the floor of that jury's truce. If it is short, a longer one is asked for."""
+    def seek(self, number: int) -> tuple[float, float, float]:
+        """That jury's `ends`, `unanimous` and `floor`. If they are near, later ones are asked for."""
         now, standing = self._store.now, self._standings.get(number)
         if standing is None or (jury := standing.jury) is None:
-            return -inf, inf
-        is_short = standing.ends < now + SHORT_SHARE * jury.seconds
+            return -inf, -inf, inf
+        soonest = standing.unanimous if standing.unanimous > now else standing.ends
+        is_short = soonest < now + SHORT_SHARE * jury.seconds
         if is_short and now >= standing.pleaded + PLEA_SECONDS and standing.floor < inf:
             standing.pleaded = now
             plea = Plea(number, now, jury.seat != NO_SEAT)
             self._store.effects += [Call(address, plea) for address in jury.peers]
             if plea.is_from_juror:
                 self.heard(self.answer(plea))
-        return standing.ends, standing.floor
+        return standing.ends, standing.unanimous, standing.floor
 
     def answer(self, plea: Plea) -> Truce:
         now, standing = self._store.now, self._standings.get(plea.jury)
@@ -69,8 +71,8 @@ class Truces:
         if plea.is_from_juror and jury.seat != NO_SEAT:
             standing.promised = now + jury.seconds
             return Truce(plea.jury, plea.asked, jury.seconds, standing.floor, jury.seat)
-        ends, floor = self.seek(plea.jury)
-        return Truce(plea.jury, plea.asked, ends - now, floor)
+        ends, unanimous, floor = self.seek(plea.jury)
+        return Truce(plea.jury, plea.asked, ends - now, floor, NO_SEAT, unanimous - now)
 
     def asked(self, plea: Plea) -> Truce:
         """By another worker."""
@@ -83,11 +85,14 @@ class Truces:
         if standing is None or standing.jury is None:
             return
         standing.floor = max(standing.floor, truce.floor)
+        unanimous = truce.asked + truce.unanimous
         if truce.seat != NO_SEAT:
             promises, others = standing.promises, standing.jury.size // 2
             promises[truce.seat] = max(ends, promises.get(truce.seat, ends))
             ends = sorted(promises.values())[-1 - others] if len(promises) > others else -inf
+            unanimous = min(promises.values()) if len(promises) == standing.jury.size else -inf
         standing.ends = max(standing.ends, ends)
+        standing.unanimous = max(standing.unanimous, unanimous)
 
     def fence(self, fence: Fence) -> float:
         """Returns the seconds that are left of its promises, and for runs to end after them."""

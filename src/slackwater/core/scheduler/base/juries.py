@@ -39,6 +39,7 @@ class Juries:
     """A jury is in the journal from before any worker hears of it until none can be using it.
 
     Workers need promises from more than half of it. So it is fenced by half: the two always meet.
+    Past its patience a worker needs them from all, and so is fenced by any.
     """
 
     def __init__(self, cluster: Cluster, appoint: Callable[[], None]) -> None:
@@ -145,15 +146,16 @@ class Juries:
         """An earlier scheduler's stamps are on another clock."""
         return Fence(number, inf if self._juries[number].is_inherited else stamp)
 
-    def is_fenced(self, fence: Fence, granted: float) -> bool:
+    def is_fenced(self, fence: Fence, granted: float, patience: float) -> bool:
         """Whether no truce can be keeping up a lease that was granted by then, under that floor."""
         jury, now = self._juries[fence.jury], self._cluster.now
         fenced = {
             each for each, (at, due) in jury.answers.items() if at >= fence.floor and due <= now
         }
         jurors = jury.stored.processes
-        is_half = 2 * len(fenced.intersection(jurors)) >= len(jurors)
-        return is_half or now > granted + jury.stored.longest
+        count = len(fenced.intersection(jurors))
+        is_enough = 2 * count >= len(jurors) or (count > 0 and now > granted + patience)
+        return is_enough or now > granted + jury.stored.longest
 
     def is_in_reach(self, number: int) -> bool:
         jurors = self._juries[number].stored.processes

@@ -39,6 +39,7 @@ class _Terms:
     juries: list[int]  # the latest that it is known to heed, and those that it was sent since
     stamp: float  # the latest that it was sent
     returned: float  # when it joined, if it had been in the cluster before
+    patience: float = inf  # as in the latest Renew that was granted
 
 
 def is_rebooted(old: Process, new: Process) -> bool:
@@ -158,7 +159,7 @@ class Leases:
                 seconds = usual  # until a later renewal
         worker.lease_ends = max(worker.lease_ends, cluster.now + seconds / LEASE_SHARE)
         if terms := self._terms.get(worker):
-            terms.stamp = cluster.now
+            terms.stamp, terms.patience = cluster.now, renew.patience
         cluster.tell(worker, Lease(renew.asked, seconds, cluster.now))
 
     def anticipate(self, worker: Worker) -> None:
@@ -183,7 +184,7 @@ class Leases:
         if (terms := self._terms.get(worker)) is None or not self.was_granted(worker):
             return True
         fences = tuple(self.juries.fence_for(number, terms.stamp) for number in terms.juries)
-        if self._are_up(fences, worker.lease_ends, self._has_settled):
+        if self._are_up(fences, worker.lease_ends, self._has_settled, terms.patience):
             terms.juries = []
             if fences and self.is_cut_off:
                 self._awaited.add(worker)
@@ -295,10 +296,10 @@ class Leases:
             self.juries.keep_only({n for terms in self._terms.values() for n in terms.juries})
 
     def _are_up(
-        self, fences: tuple[Fence, ...], granted: float, may_ask: Callable[[Worker], bool]
+        self, fences: tuple[Fence, ...], granted: float, may_ask: Callable[[Worker], bool], patience: float = inf
     ) -> bool:
         """Sends for those that are not."""
-        unfinished = [each for each in fences if not self.juries.is_fenced(each, granted)]
+        unfinished = [e for e in fences if not self.juries.is_fenced(e, granted, patience)]
         for fence in unfinished:
             self.juries.send(fence, may_ask)
         return not unfinished

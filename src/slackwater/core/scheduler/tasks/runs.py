@@ -22,6 +22,7 @@ INLINE_BOOKKEEPING, STORED_BOOKKEEPING = 400, 1024  # bytes of heap for each inp
 FEW_SIBLINGS = 2  # a model and its successor, say
 MANY_SIBLINGS = 16  # more hot values than a task process keeps
 SEVERAL_USES = 4
+LEAST_TIMED = 3  # runs, from which the length of the next is foretold
 LEAST_FORECAST = 64 * KIB
 # Tasks that take those results will need room too: this much in each slot, up to a share of all.
 NEEDED_RESULTS, NEEDED_BYTES, MOST_NEEDED = 2, 32 * MIB, 0.2
@@ -93,6 +94,7 @@ def run_of(
         int(1000 * cluster.linger) if lingers else 0,
         group.needs.longest,
         room_elsewhere(cluster, task) if cluster.moves or options else cluster.most_room,
+        group.longest if group.report.runs >= LEAST_TIMED else 0.0,
         *(_particulars(task, cluster) if is_unusual else ()),
     )
 
