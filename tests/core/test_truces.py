@@ -22,12 +22,17 @@ class Node:
     def __init__(self, name, process):
         self.name, self.process, self.keys = name, process, []
         self.store = SimpleNamespace(now=0.0, connected=False, outbox=[], effects=[])
-        self.leasing = Leasing(self.store)
+        self.took = 0.0  # as in each Run
+        self.leasing = Leasing(self.store, self.tasks)
         self.has_begun = self.was_killed = self.is_dead = False
 
     @property
     def is_running(self):
         return self.has_begun and not self.was_killed
+
+    def tasks(self):
+        runs = (SimpleNamespace(number=key, took=self.took, once=False) for key in self.keys)
+        return [SimpleNamespace(run=run, has_seceded=False, had_effect=False) for run in runs]
 
     def hear(self, message):
         match message:
@@ -202,6 +207,50 @@ def test_tasks_outlast_the_loss_of_the_leader_and_a_fifth_of_the_workers():
     court.restart(recovery_wait=10)
     court.wait(8)
     assert all(each.is_running for each in rest) and all(map(court.has_moved, lost))
+
+
+def with_short_runs(workers, **settings):
+    """Those like them took half a second, though these never end."""
+    court = Court(workers, **settings)
+    for node in court.nodes.values():
+        node.took = 0.5
+    court.wait(1)
+    return court
+
+
+@pytest.mark.parametrize("workers", [3, 200])
+def test_runs_that_should_have_been_short_outlast_an_outage_while_every_juror_is_there(workers):
+    court = with_short_runs(workers)
+    court.part(SCHEDULER)
+    court.wait(25)
+    assert all(each.is_running for each in court.busy)
+
+
+@pytest.mark.parametrize(("age", "waits"), [(0, False), (10, True)])
+def test_short_runs_soon_move_from_workers_that_are_cut_off_with_most_of_their_jury(age, waits):
+    court = with_short_runs(12)
+    court.wait(age)
+    court.part(*(lost := court.jurors[:8]))
+    for _ in lost:
+        court.add()
+    court.wait(9)
+    assert all(each.is_running for each in lost)
+    court.wait(8)
+    assert all(each.is_running == waits != court.has_moved(each) for each in lost)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_no_run_overlaps_another_as_patience_comes_and_goes(seed):
+    court = with_short_runs(3 + seed % 5, seed=seed, longest_outage=40)
+    random = court.random
+    for _ in range(5):
+        nodes = list(court.nodes.values())
+        for node in nodes:
+            node.took = random.choice([0.0, 0.5, 0.5, 4.0])
+        court.wait(random.uniform(0, 0.6))
+        court.part(*random.sample(nodes, random.randint(1, len(nodes) - 1)))
+        court.wait(random.uniform(0, 20))
+        court.add()
 
 
 @pytest.mark.parametrize("restarts", [0, 1, 2])

@@ -5,7 +5,7 @@ from functools import partial
 import pytest
 
 from benchmarks.spot import Night, all_with_notice, at_once, disks_crawl, oldest_every, shuffles
-from simulator import chaos, spot
+from simulator import Faults, chaos, spot
 from simulator.store import URL
 from slackwater.config.limits import MIB
 
@@ -30,7 +30,6 @@ def test_they_end_with_little_room_and_no_store():
     assert figures.seconds < 90.0
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/disks-that-slow-late-hide-each-other.md")
 def test_disks_that_slow_down_late_cost_little_more_than_making_their_blocks_again():
     night = Night(SPILLING, partial(disks_crawl, 4, 20.0), 8)
     assert night.run(limit=60.0).seconds < 2.2 * night.run(losing=False).seconds
@@ -57,19 +56,29 @@ def _numbers(client):
     yield from client.collect(tasks)
 
 
-@pytest.mark.parametrize(
-    "lost",
-    [
-        3,
-        pytest.param(
-            8,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="journal/bugs/pure-tasks-wait-five-minutes.md",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("lost", [3, 8])
 def test_tasks_that_only_return_numbers_soon_start_again_after_many_machines_vanish(lost):
     assert Night(_numbers, partial(at_once, lost / 12, 4.0), 12).run(limit=60.0).seconds < 60.0
+
+
+@pytest.mark.parametrize("is_back", [False, True])
+def test_after_a_loss_a_silent_workers_blocks_are_made_again_until_it_is_heard(is_back):
+    seen = {}
+
+    def losses(world, fleet):
+        def look():
+            cluster = world.scheduler.machine.cluster
+            seen["lost"], seen["made"] = (
+                cluster.totals.workers_lost,
+                cluster.totals.tasks_recomputed,
+            )
+            seen["asked"] = sum("it is silent" in each[-1] for each in cluster.decisions)
+
+        world.after(0.0, fleet.replace, "m0")
+        world.after(6.0, Faults(world).freeze, "m1w0", 1.2 if is_back else None)
+        world.after(9.3, look)
+
+    job = partial(shuffles, parts=128, size=32 * MIB, seconds=0.25, rounds=1)
+    assert Night(job, losses, machines=4).run(limit=40.0).seconds < 40.0
+    assert seen["lost"] == 1 and seen["asked"] > 10
+    assert seen["made"] <= 3 if is_back else seen["made"] > 3

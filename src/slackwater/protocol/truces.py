@@ -4,8 +4,8 @@ A *truce* is a time before which no scheduler gives up a worker whose lease is s
 *floor*. A majority of a *jury* makes one, and any worker may pass it on. Stamps and floors are
 times on the clock of the scheduler that chose the jury.
 
-A worker whose runs should soon end has little *patience*: after that it needs every juror's promise.
-So any one juror can fence it, though most have vanished.
+A worker whose runs should soon end has little *patience*: after that it needs every juror's
+promise. So any one juror can fence it, though most have vanished.
 """
 
 from __future__ import annotations

@@ -50,6 +50,7 @@ class Checkpoints:
     """Writes `Cluster.checkpointed`. A policy says when one is worth it, and makes the copies."""
 
     unneeded: Callable[[Result], None]  # see Transitions
+    hedge: Callable[[list[Result]], None]  # see `rescue.remake_silent`
 
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
@@ -147,7 +148,10 @@ class Checkpoints:
         held: list[Result] = []
         while self._unswept and len(held) < tuning.SWEPT_AT_ONCE:
             held += self._unswept.pop(0).held.values()
-        return [each for each in held if exposure.exchange_of(each) and not is_safe(each)]
+        unsafe = [each for each in held if exposure.exchange_of(each) and not is_safe(each)]
+        if unsafe and self._silent:
+            self.hedge(unsafe)
+        return unsafe
 
     def _keep(self, results: list[Result], reason: str) -> None:
         cluster = self._cluster

@@ -19,6 +19,7 @@ from slackwater.core.replicas.tuning import (
     LINEAGE_WIDTH,
     SAMPLED_RESULTS,
     SPILLING_LOAD,
+    STEPS_BETWEEN_EXCHANGES,
 )
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Group, Result, Session, Task, Worker
@@ -81,6 +82,18 @@ def exchange_of(block: Result) -> Task | None:
     """The one that takes it, if it is a block."""
     users = block.dependents
     return users[0] if users and users[0].sections else None
+
+
+def feeds_another(exchange: Task) -> bool:
+    """Whether what is made from its first output soon goes into a later exchange."""
+    result = exchange.result
+    for _ in range(STEPS_BETWEEN_EXCHANGES):
+        if not (users := result.dependents):
+            return False
+        if users[0].sections:
+            return True
+        result = users[0].result
+    return False
 
 
 def of_blocks(cluster: Cluster, group: Group, exchange: Task, loss_rate: float) -> Exposure | None:

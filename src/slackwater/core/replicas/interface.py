@@ -10,7 +10,7 @@ from operator import attrgetter
 
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.checkpoints import Checkpoints
-from slackwater.core.replicas.exposure import Exposure, exchange_of, of_blocks
+from slackwater.core.replicas.exposure import Exposure, exchange_of, feeds_another, of_blocks
 from slackwater.core.state import records
 from slackwater.core.state.cluster import Cluster, is_held_by_user
 from slackwater.core.state.records import Worker
@@ -161,9 +161,11 @@ class Result:
 
     @property
     def being_read(self) -> bool:
-        """It is a block, and its exchange's outputs are being gathered."""
+        """It is a block, from which those of a later exchange are now being made."""
         exchange = exchange_of(self._record)
-        return exchange is not None and exchange.state == records.DONE
+        if exchange is None or not (exchange.made or exchange.state == records.DONE):
+            return False
+        return feeds_another(exchange)
 
     @property
     def seconds(self) -> float:

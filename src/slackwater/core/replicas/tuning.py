@@ -47,6 +47,7 @@ CHECKPOINT_ROOM = 0.5  # of the cluster's memory and disks; short of where any t
 # Likewise for blocks' second copies. The blocks that are being read give way to those made from
 # them, which cost more to lose. No copy is made within the margin, or it would soon go again.
 READ_BLOCKS_ROOM, UNREAD_BLOCKS_ROOM, ROOM_MARGIN = 0.65, 0.78, 0.04
+STEPS_BETWEEN_EXCHANGES = 16  # that are followed, to find whether any are made from them
 SAMPLED_WORKERS = 8  # in one cycle, until one has something to lose
 TIMES_ESTIMATE = 3  # that a checkpoint may turn out to copy, as one worker stood for all
 SAMPLED_RESULTS = 24  # of a worker's newest, and as many of the rest

@@ -37,7 +37,7 @@ from slackwater.core.scheduler.tasks.inventories import Claims
 from slackwater.core.scheduler.tasks.keeping import Keeping
 from slackwater.core.scheduler.tasks.lifecycle import Lifecycle
 from slackwater.core.scheduler.tasks.outcomes import Outcomes
-from slackwater.core.scheduler.tasks.rescue import remake_awaited
+from slackwater.core.scheduler.tasks.rescue import remake_awaited, remake_silent
 from slackwater.core.scheduler.tasks.retries import Retries
 from slackwater.core.scheduler.tasks.saving import Saving
 from slackwater.core.scheduler.tasks.second_runs import SecondRuns
@@ -99,6 +99,7 @@ class Engine:
         forgetting = Forgetting(cluster, states)
         self._contents = forgetting.contents
         self.lifecycle = lifecycle = Lifecycle(cluster, states, failures, forgetting)
+        checkpoints.hedge = partial(remake_silent, cluster, lifecycle)
         self.environments = Environments(cluster, placement, reservations, lifecycle, failures)
         self.gangs = gangs = Gangs(cluster, states, lifecycle, reservations)
         self.generations = generations = Generations(cluster, facts, states, lifecycle, failures)

@@ -71,8 +71,8 @@ class Leasing:
         if store.now >= self._asked + self._pause and store.connected:
             self._asked = store.now
             round_trip = max(self._round_trip, self._worst * (store.now < self._wary_until))
-            store.outbox.append(Renew(store.now, ROUND_TRIPS * round_trip, patience := self._need()))
-            self._patience.append((store.now, patience))
+            self._patience.append((store.now, patience := self._need()))
+            store.outbox.append(Renew(store.now, ROUND_TRIPS * round_trip, patience))
             self._unanswered = min(self._unanswered, store.now)
         is_late = store.now > self._unanswered + PLEA_SECONDS or not store.connected
         if is_late and store.now >= self.short_at:

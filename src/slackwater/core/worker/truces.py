@@ -50,7 +50,7 @@ class Truces:
                 self.needed_until = self._store.now + jury.seconds * SHORT_SHARE
 
     def seek(self, number: int) -> tuple[float, float, float]:
-        """That jury's `ends`, `unanimous` and `floor`. If they are near, later ones are asked for."""
+        """That jury's `ends`, `unanimous` and `floor`. If it is short, a longer is asked for."""
         now, standing = self._store.now, self._standings.get(number)
         if standing is None or (jury := standing.jury) is None:
             return -inf, -inf, inf

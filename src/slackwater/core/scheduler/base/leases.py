@@ -296,7 +296,11 @@ class Leases:
             self.juries.keep_only({n for terms in self._terms.values() for n in terms.juries})
 
     def _are_up(
-        self, fences: tuple[Fence, ...], granted: float, may_ask: Callable[[Worker], bool], patience: float = inf
+        self,
+        fences: tuple[Fence, ...],
+        granted: float,
+        may_ask: Callable[[Worker], bool],
+        patience: float = inf,
     ) -> bool:
         """Sends for those that are not."""
         unfinished = [e for e in fences if not self.juries.is_fenced(e, granted, patience)]

@@ -1,4 +1,5 @@
-"""Makes results a second time, where that is far sooner than getting them from a sick machine.
+"""Makes results a second time, where that is far sooner than getting them from a sick or
+silent machine.
 
 A copy stays on record until the new one is there, and is what counts if that fails or differs.
 The second run is noted and counted like any recomputation. It is never one of a task that is
@@ -9,6 +10,8 @@ marked, or whose result is small. It still takes far more proof than a verdict t
 from __future__ import annotations
 
 from collections import defaultdict
+from collections.abc import Callable
+from functools import partial
 from itertools import islice
 from math import inf
 from statistics import fmean
@@ -24,7 +27,7 @@ from slackwater.core.scheduler.placement.tuning import (
 )
 from slackwater.core.scheduler.tasks.lifecycle import Lifecycle
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import RUNNING, Result, Task, Worker
+from slackwater.core.state.records import RUNNING, Group, Result, Task, Worker
 
 
 def remake_inputs(cluster: Cluster, lifecycle: Lifecycle, task: Task) -> None:
@@ -90,9 +93,30 @@ def _remake_for_exchanges(cluster: Cluster, lifecycle: Lifecycle) -> None:
                     cluster.recall(worker, list(worker.assigned))
 
 
+def remake_silent(cluster: Cluster, lifecycle: Lifecycle, blocks: list[Result]) -> None:
+    """Once machines are being lost, blocks are made again as soon as their holders fall silent.
+
+    The exchange would stand still until those are given up, so that time is what this may take.
+    """
+    groups: defaultdict[Group, list[Result]] = defaultdict(list)
+    for block in blocks:
+        if block.refs and _silent_holder(cluster, block):
+            groups[block.group].append(block)
+    budget = cluster.settings.worker_timeout * cluster.slots
+    for some in groups.values():
+        ready = [each for each in some if each.ready]
+        for result in _stranded(ready, budget, None, partial(_silent_holder, cluster)):
+            cluster.hedged[result.key] = holder = next(iter(result.holders or ()))
+            cluster.note("recompute", result, holder, "it is silent, and others have been lost")
+            lifecycle.remake(result)
+
+
 def calls_off(cluster: Cluster, task: Task) -> bool:
-    """Whether a second run is not needed after all, as its slow disk has been read meanwhile."""
+    """Whether a second run is not needed after all, as its silent holder has been heard, or its
+    slow disk has been read meanwhile."""
     holders = task.result.holders or ()
+    if holder := cluster.hedged.pop(task.key, None):
+        return holder in holders and holder.alive and not (holder.silent or holder.unreachable)
     if cluster.steered.get(task.key) != [] or len(holders) != 1:
         return False
     holder = next(iter(holders))
@@ -133,6 +157,14 @@ def _sick_holder(cluster: Cluster, result: Result) -> Worker | None:
     return holder if is_slow and result.key not in cluster.steered else None
 
 
+def _silent_holder(cluster: Cluster, result: Result) -> Worker | None:
+    """One of them, if only silent workers have it."""
+    if not result.ready or result.is_at_scheduler or cluster.objects.of(result):
+        return None
+    holders = result.holders or ()
+    return next(iter(holders), None) if all(each.silent for each in holders) else None
+
+
 def _may_have_had_effect(task: Task) -> bool:
     is_small = task.exchange is None and task.result.size <= INLINE_BYTES
     return (task.has_effect or task.is_writer or is_small) and not task.is_repeatable
@@ -141,7 +173,20 @@ def _may_have_had_effect(task: Task) -> bool:
 def _remake(
     cluster: Cluster, lifecycle: Lifecycle, results: list[Result], budget: float, most: int | None
 ) -> bool:
-    """With what they were made from, if that takes less than `budget` seconds of plain tasks."""
+    stranded = _stranded(results, budget, most, partial(_sick_holder, cluster))
+    for result in stranded:
+        reason = "that is sooner than getting it from this machine"
+        cluster.note("recompute", result, _sick_holder(cluster, result), reason)
+        cluster.steered[result.key] = []  # marks it as tried
+        lifecycle.remake(result)
+    return bool(stranded) or not results
+
+
+def _stranded(
+    results: list[Result], budget: float, most: int | None, at: Callable[[Result], Worker | None]
+) -> list[Result]:
+    """These, after what they need of the same machines, which `at` finds. None of them, unless
+    making them all takes less than `budget` seconds of plain tasks."""
     stranded, tasks = list(results), [each.task for each in results]
     seen = set(tasks)
     hosts = {holder.host for each in results for holder in each.holders or ()}
@@ -149,19 +194,14 @@ def _remake(
         budget -= task.group.seconds
         is_plain = not (task.result.literal or task.reserves or tied_to(task))
         if budget < 0 or not is_plain or _may_have_had_effect(task) or (most and len(tasks) > most):
-            return False
+            return []
         for dep in (each for each in task.deps if each.task not in seen):
             seen.add(dep.task)
             if dep.kept:
                 continue
             if not dep.ready:
                 tasks.append(dep.task)
-            elif not dep.hot and (holder := _sick_holder(cluster, dep)) and holder.host in hosts:
+            elif not dep.hot and (holder := at(dep)) and holder.host in hosts:
                 tasks.append(dep.task)
                 stranded.append(dep)
-    for result in reversed(stranded):
-        reason = "that is sooner than getting it from this machine"
-        cluster.note("recompute", result, _sick_holder(cluster, result), reason)
-        cluster.steered[result.key] = []  # marks it as tried
-        lifecycle.remake(result)
-    return True
+    return stranded[::-1]
