@@ -97,11 +97,40 @@ Reading sections from the store by range was not built, so a shuffle must still 
 is 256 pieces of 32 KiB, and a worker of that size has one request in flight. At 20 ms each that is 5 s an output, against 0.4 s of
 work. It needs many requests at once, and neighbouring outputs read together.
 
+## Not waiting out a silence
+
+A block with one copy was made again only once its holder had been given up, 3.2 s after it fell silent. After an earlier loss, it is
+now made again at once (`rescue.remake_silent`). The silent copy stays on record, and unsent runs are called off if it is heard.
+
+| Simulated seconds | Before | This alone | And the last shuffle's copies kept |
+|---|---|---|---|
+| Small; a loss every 5 s | 34.8 | 29.5 | |
+| Large; lives of 20 to 120 s, the worst seed | 86.9 | 75.5 | |
+| Two shuffles on 8 machines with disks of 4 times one; a loss every 6 s; four seeds | 48, not in 200, 90, 90 | 185, 35, 36, 72 | 42, 36, 36, 36 |
+
+The last row's test had passed by the luck of its seed. Blocks that were being read gave way for room at 65%, even those of the last
+shuffle, from which nothing is made. With the first shuffle's lingering, they were never all copied. Now only blocks that feed a later
+exchange give way. That alone, without remaking, took 84 and 90 s on the second and third seeds.
+
+With disks of 2.5 times one shuffle, that night still does not end. Keeping second copies up to 68% or 90% did not help. The two
+shuffles alone fill 78% of the seven older machines, and the second opens only when all its blocks exist at one moment.
+
+## Disks that slow down late
+
+The guess was that small reads were not timed. They are now, with each range counted as at least 64 KiB. But the failing night's disks
+had been named within 4 s, and its blocks were being made again. Half of those tasks went to the sick machines, since a regrouping
+frees as much as it makes, and waited 30 s for room there. A slow disk's estimate now counts the room that a task needs to run at all.
+
+| Simulated seconds; half the disks drop to 3 MB/s | No fault | Before | After |
+|---|---|---|---|
+| Large, early | 58 | 120 | 97 |
+| Large, while the last shuffle is read | 58 | 151 | 117 |
+| Two shuffles on 8 machines, late | 27 | Not in 70 | 46 |
+
 ## What is left
 
 - A task that is sent to a machine in the last moments before it vanishes waits 4 s. In traces, a stage's last task was sent to the
   oldest idle worker time after time, and that was the next to go.
 - A first hop's blocks get no copies. Past 64 workers, second copies are spread over all of them, so a reader may need more links
   after a loss. A simulated join on 72 workers, with a loss every 5 s and 30 s to notice each, took 206 s against 14.
-- Disks that slow down while only small sections are read from them are not timed, so several still hide each other.
 - A restarted scheduler forgets the losses.

@@ -93,6 +93,33 @@ core meanwhile, against 0.4% before, and 0.3 MiB more. More real workers than th
 
 Both failures above are gone: 2,700,000 twice, and 200 rows in 29 s, as in version 0.3.
 
+## When most of the jury vanishes
+
+Eight of twelve machines vanished, and sixteen tasks of half a second waited 300 s.
+
+| Option | Outcome |
+|---|---|
+| Start a task elsewhere if it has had no effect, and have a first effect need the scheduler's own lease | Unsafe: detection misses database drivers and open files, so two runs could overlap. And every writer would be held in an outage |
+| A larger quorum for a truce, such as seven of nine | Still leaves 24% of those losses unfenced, and a zone that is lost with the scheduler would kill every task |
+| A short truce for short tasks | A straggler among quick siblings would be killed by a plain outage |
+| **A majority's truce is short for short tasks, and a unanimous one is not** | Chosen |
+
+A worker names its *patience* in each request for a lease: four times what its runs should take, and at least 10 s. It uses the
+least of those that the scheduler may have heard last. Past that, only a truce that every juror has promised counts, and so any one
+juror can fence it. Runs never overlap, and a plain outage kills nothing. The price is paid when the scheduler is away, a juror is
+lost, and a run takes four times as long as any like it.
+
+A worker with one task of unknown length still holds all its tasks for 300 s. So does any worker across a scheduler's restart.
+
+## After a power cut
+
+When 1,008 workers and the scheduler were all killed and started again, almost no task ran for 30 s. They came back on new ports, so
+each old one had to be seen to have ended, by a neighbour. That is asked for 16 at a time, at most four times a second: 63 rounds,
+or 16 s at best. This was traced in the code and in `tests/core/test_truces.py`, and not on such a fleet again.
+
+Had one machine stayed down, the wait would have been 300 s, as a dead jury could not be fenced. Now a juror that has ended counts
+as fenced, once its last promise has run out. The jurors are in the first round.
+
 ## Wrong guesses
 
 - Random partitions and restarts made two runs overlap in 3 of 580 seeds. Recovery can end 1.5 s

@@ -5,10 +5,18 @@ from types import SimpleNamespace
 
 import pytest
 
-from slackwater.core.scheduler.base.events import Closed, Stopping, Tick, WorkerSpoke
+from slackwater.core.scheduler.base.events import (
+    Closed,
+    Dismissed,
+    ProcessEnded,
+    Stopping,
+    Tick,
+    WorkerSpoke,
+)
 from slackwater.core.state.stored import Shelf
 from slackwater.core.worker.effects import Call
 from slackwater.core.worker.lease import WARY_SECONDS, Leasing
+from slackwater.protocol.coordination import Process
 from slackwater.protocol.tasks import Lease, Returned, Run
 from slackwater.protocol.truces import Fence, Jury
 from slackwater.protocol.workers import Health, Held, Recall, Stop
@@ -279,6 +287,34 @@ def test_an_operator_ends_the_wait_for_the_only_worker(restarts):
     assert court.desk.client(2).ask("give_up", workers=[lost.name]).value == [lost.name]
     court.wait(1)
     assert court.has_moved(lost)
+
+
+class NamedCourt(Court):
+    def join(self, node):
+        super().join(node, identity=Process("place boot space", node.process, 0, node.name, ""))
+
+
+@pytest.mark.parametrize("proof", ["seen to have ended", "address taken", "only frozen"])
+def test_after_a_power_cut_the_end_of_most_jurors_frees_every_workers_tasks(proof):
+    court = NamedCourt(40)
+    jurors = court.jurors[:5]
+    court.destroy(*(lost := list(court.nodes.values())))
+    court.restart()
+    fresh = [court.add() for _ in lost]
+    if proof == "address taken":
+        for number, juror in enumerate(jurors):
+            court.nodes[juror.name] = Node(juror.name, number)
+            court.sides.pop(juror.name)
+            court.join(court.nodes[juror.name])
+    court.wait(15)
+    assert any(each.keys for each in fresh) == (proof == "address taken")
+    for process in court.desk.machine.suspects() if proof == "seen to have ended" else ():
+        court.desk.handle(ProcessEnded(process))
+    for missing in court.desk.machine.engine.leases.missing() if proof == "only frozen" else ():
+        if missing.name in {each.name for each in jurors}:
+            court.desk.handle(Dismissed(missing, may_wake=True))
+    court.wait(5)
+    assert any(each.keys for each in fresh) == (proof != "only frozen")
 
 
 def test_workers_that_come_back_one_by_one_keep_their_runs():

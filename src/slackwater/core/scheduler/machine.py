@@ -98,7 +98,7 @@ class SchedulerMachine:
             events.Inspect: lambda event: questions.inspect(event.verb, event.arguments),
             events.ClientBusy: lambda event: self.clients.is_busy(event.session),
             events.ProcessEnded: lambda event: self.clients.process_ended(event.process),
-            events.Dismissed: lambda event: engine.leases.dismissed(event.missing),
+            events.Dismissed: lambda it: engine.leases.dismissed(it.missing, it.may_wake),
             events.HolderUnreadable: self._holder_unreadable,
             events.StoreAnswered: self._store_answered,
             events.Copied: self._copied,

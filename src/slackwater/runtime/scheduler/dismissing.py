@@ -31,8 +31,9 @@ async def dismiss_missing(
     async def dismiss(missing: Missing) -> None:
         seconds = machine.cluster.settings.worker_timeout
         is_replaced = machine.engine.leases.has_successor(missing)
-        if await _stands_still(missing, seconds) or await _is_told(missing, token, is_replaced):
-            handle(Dismissed(missing))
+        is_frozen = await _stands_still(missing, seconds)
+        if is_frozen or await _is_told(missing, token, is_replaced):
+            handle(Dismissed(missing, is_frozen))
         trying.remove(missing)
 
     async with asyncio.TaskGroup() as group:

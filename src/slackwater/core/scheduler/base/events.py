@@ -243,6 +243,7 @@ class Dismissed(Event[None]):
     """This lost worker's lease has run out, as it said itself or as its process showed."""
 
     missing: Missing
+    may_wake: bool = False  # it is only frozen
 
 
 @dataclass(slots=True)

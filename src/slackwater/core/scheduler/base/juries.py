@@ -174,10 +174,22 @@ class Juries:
                 self._cluster.tell(worker, fence)
 
     def fenced(self, worker: Worker, answer: Fenced) -> None:
+        self._answered(worker.process, answer)
+
+    def _answered(self, process: int, answer: Fenced) -> None:
         jury = self._juries.get(answer.jury)
-        if jury is not None and answer.floor > jury.answers.get(worker.process, (-inf, 0))[0]:
+        if jury is not None and answer.floor > jury.answers.get(process, (-inf, 0))[0]:
             due = self._cluster.now + answer.left
-            jury.answers[worker.process] = answer.floor, due
+            jury.answers[process] = answer.floor, due
+
+    def gone(self, address: str, fences: Iterable[Fence], successor: int | None = None) -> None:
+        """Whoever sat there promises no more under these, unless it is the `successor`."""
+        for fence in (each for each in fences if each.jury in self._juries):
+            stored = self._juries[fence.jury].stored
+            left = max(stored.lease, self._cluster.settings.worker_timeout)
+            for at, process in zip(stored.addresses, stored.processes, strict=True):
+                if at == address and process != successor:
+                    self._answered(process, Fenced(fence.jury, fence.floor, left))
 
     def _store(self) -> None:
         self._cluster.history.replace(Shelf.JURIES, 0, self.stored or None)

@@ -19,7 +19,7 @@ from slackwater.protocol.workers import Register
 
 WARNING_SECONDS = 10.0  # of waiting for a jury that can't be reached
 REST_SECONDS_A_WORKER = 5e-4  # between reviews of the jury, which look at each
-MOST_SUSPECTS = 16  # of an earlier scheduler's workers; only the end of all of them is of use
+MOST_SUSPECTS = 16  # of an earlier scheduler's workers at once; its jurors are first
 
 
 @dataclass(frozen=True, slots=True)
@@ -109,7 +109,8 @@ class Leases:
             self.juries.forget_all()
 
     def joined(self, worker: Worker, hello: Register) -> None:
-        self._away.pop(worker.address, None)
+        if former := self._away.pop(worker.address, None):
+            self.juries.gone(former.address, former.fences, successor=worker.process)
         if hello.jury is None:
             return
         now = self._cluster.now
@@ -232,7 +233,10 @@ class Leases:
             for each in self._cluster.workers.values()
         )
 
-    def dismissed(self, missing: Missing) -> None:
+    def dismissed(self, missing: Missing, may_wake: bool = False) -> None:
+        """Its own runs are over. So is its part in any jury, unless it is only frozen."""
+        if not may_wake:
+            self.juries.gone(missing.address, missing.fences)
         self._away = {key: each for key, each in self._away.items() if each != missing}
         if (worker := self._lost.pop(missing, None)) and (terms := self._terms.get(worker)):
             terms.juries = []
