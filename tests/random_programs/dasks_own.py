@@ -4,9 +4,11 @@
 
 Each collection that is given to `assert_eq` must have one machine's exact answer on a cluster.
 A test that fails with `Differs` has found something. CONSTANTS takes what `--set` does.
+With SAMPLE, which is a seed, each test runs with only one of its sets of parameters.
 """
 
 import os
+import random
 
 import dask
 import dask.array.utils
@@ -38,6 +40,12 @@ def _assert_eq(*given, **_):
 
 
 dask.array.utils.assert_eq = dask.dataframe.utils.assert_eq = _assert_eq
+
+
+def pytest_collection_modifyitems(items):
+    if seed := os.environ.get("SAMPLE"):
+        shuffled = random.Random(seed).sample(items, len(items))
+        items[:] = {(each.path, each.originalname): each for each in shuffled}.values()
 
 
 @pytest.fixture(autouse=True, scope="session")

@@ -42,3 +42,9 @@ def test_batches_of_text_are_as_long_whatever_ends_its_lines(end, tmp_path, monk
     monkeypatch.setattr(texts._Csv, "_parsed", lambda *a: rows.append(a[-1]) or parsed(*a))
     programs.check(monkeypatch, random.Random(0), build, cap=15_000)
     assert min(rows) > 500
+
+
+@pytest.mark.parametrize("method", ["cov", "corr"])
+def test_a_reduction_whose_first_step_has_no_meta(method):
+    frame = dd.from_pandas(pd.DataFrame({"k": [0, 1] * 6, "x": range(12), "y": [1, 5, 2] * 4}), 3)
+    check(getattr(frame.groupby("k"), method), describe_frame, all_hops=[1])

@@ -31,6 +31,10 @@ _GROUP_TOTALS = (
     *(_groupby.First, _groupby.Last, _groupby.Mean, _groupby.Var, _groupby.Std),
     _groupby.DecomposableGroupbyAggregation,
 )
+_BY_KEYS = (
+    *(_reductions.DropDuplicates, _reductions.Unique, _reductions.ValueCounts, _groupby.NUnique),
+    *_GROUP_TOTALS,
+)
 
 
 def cutter_of(expr: Any) -> Cutter | None:
@@ -68,7 +72,11 @@ def join_of(merge: Any, left: Any, right: Any) -> Cutter | None:
 
 def of_reduction(expr: Any, options: dict[str, Any]) -> Cutter | None:
     """Of the step that is given these keywords, and whose rows are about as many as its input's."""
-    if type(expr.frame._meta) not in (pd.DataFrame, pd.Series) or len(expr.dependencies()) > 1:
+    steps = (*options.get("funcs", ()), *options.get("aggregate_funcs", ()))
+    # Another kind's `_meta` may call a user's function, or fail where Dask never asks for it.
+    if expr.kind not in _BY_KEYS or not _are_pandas_own(steps) or len(expr.dependencies()) > 1:
+        return None
+    if type(expr.frame._meta) not in (pd.DataFrame, pd.Series):
         return None
     if expr.kind in (_reductions.DropDuplicates, _reductions.Unique):
         subset, is_numbered = options.get("subset"), expr.kind is _reductions.Unique
@@ -80,8 +88,7 @@ def of_reduction(expr: Any, options: dict[str, Any]) -> Cutter | None:
         return Groups(counts_distinct=True) if "name" in options else None
     if expr.kind is _reductions.ValueCounts:
         return None if options.get("sort") or options.get("normalize") else Groups()
-    steps = (*options.get("funcs", ()), *options.get("aggregate_funcs", ()))
-    return Groups() if expr.kind in _GROUP_TOTALS and _are_pandas_own(steps) else None
+    return Groups()
 
 
 def _listed(labels: Any) -> list[Any]:
