@@ -41,6 +41,8 @@ SAMPLED_HOLDERS = 4
 BLOCK_NAME_BYTES = 19  # a key and a checksum, encoded
 BATCH_TASKS = 2_000
 
+Specs = list[tuple[str, TaskSpec]]  # each with its group
+
 
 class SampledGathering(Gathering):
     """Reads the blocks of a few holders in turn, which stand in for hundreds."""
@@ -122,28 +124,29 @@ def _declared(parts: int) -> dict[Any, Any]:
     return graph
 
 
-def _compiled(client: Client, parts: int, cluster: tuple[int, int]) -> list[tuple[str, TaskSpec]]:
-    keys = count(client.session << COUNTER_BITS, 1 << COUNTER_BITS - 4)
-    compiled = compile_graph(
-        _declared(parts), ["answer"], lambda _: next(keys), survey=lambda: cluster
-    )
+def specs_of(graph: dict[Any, Any], first: int, cluster: tuple[int, int]) -> Specs:
+    """Those of its "answer", with keys from `first`, for so many workers and machines."""
+    keys = count(first, 1 << COUNTER_BITS - 4)
+    compiled = compile_graph(graph, ["answer"], lambda _: next(keys), survey=lambda: cluster)
     return [(batch.groups[t.group], t) for batch in compiled.batches() for t in batch.tasks]
 
 
-def _simulated(client: Client, specs: list[tuple[str, TaskSpec]], random: Random) -> list[Task]:
+def add_exchange(client: Client, group: str, spec: TaskSpec, blocks: tuple[Task, ...]) -> Task:
+    size = GATHERED_HEAD + sum(each.size for each in blocks) // len(spec.sections)
+    keys = range(spec.key, spec.key + len(spec.sections))
+    parts = [Task(key, group, blocks, size, 0.0, Habits(), spec.options, False) for key in keys]
+    client.world.work.add_exchange(parts, spec.sections)
+    return parts[0]
+
+
+def _simulated(client: Client, specs: Specs, random: Random) -> list[Task]:
     work, tasks = client.world.work, []
     sections = {key: len(spec.sections) for _, spec in specs if spec.sections for key in spec.deps}
     for group, spec in specs:
         deps = tuple([work.tasks[key] for key in spec.deps])
         taken = sum(dep.size for dep in deps) or PART_BYTES
         if spec.sections:
-            size = GATHERED_HEAD + taken // len(spec.sections)
-            keys = range(spec.key, spec.key + len(spec.sections))
-            parts = [
-                Task(key, group, deps, size, 0.0, Habits(), spec.options, False) for key in keys
-            ]
-            work.add_exchange(parts, spec.sections)
-            tasks.append(parts[0])
+            tasks.append(add_exchange(client, group, spec, deps))
             continue
         size = taken if spec.key in sections else SUMMARY_BYTES
         seconds = random.uniform(0.8, 1.2) * taken / TASK_RATE
@@ -174,9 +177,8 @@ def run_join(
     graph: list[Task] = []
 
     def program(client: Client) -> Wait[None]:
-        graph.extend(
-            _simulated(client, _compiled(client, parts, (workers, machines)), Random(seed))
-        )
+        specs = specs_of(_declared(parts), client.session << COUNTER_BITS, (workers, machines))
+        graph.extend(_simulated(client, specs, Random(seed)))
         client.submit(graph, graph[-1:], BATCH_TASKS)
         if failure := (yield from client.collect(graph[-1:])):
             raise Violation(f"the join failed: {failure}")
