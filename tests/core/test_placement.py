@@ -392,3 +392,34 @@ def test_a_new_user_is_in_the_next_sample_of_lanes_however_many_wait():
     lanes, task = scene.placement._lanes, scene.task()
     lanes.add(task, share := scene.placement._shares.of(task))
     assert share in lanes.next_in_turn()
+
+
+def reads_before_a_teams_tasks(workers):
+    """The first worker has six reads of a large table, and then tasks that can't leave it."""
+    scene = Scene(workers, machines=workers)
+    victim = scene.workers[0]
+    table = scene.result(victim, GIB // 2)
+    scene.cluster.mark_hot(table)
+    reads = [scene.task(table, group="read") for _ in range(6)]
+    totals = [scene.task(group="total", team=(0, workers)) for _ in range(3)]
+    totals[0].group.job.declared = 100  # so its teams' parts may be yet to arrive
+    for task in [*reads, *totals]:
+        task.state = records.QUEUED
+        scene.placement._backlogs.add(task, scene.placement._shares.of(task), victim)
+    scene.dispatch()
+    return scene, table, reads
+
+
+def test_reads_are_stolen_though_tasks_that_cannot_move_queue_after_them():
+    scene, table, reads = reads_before_a_teams_tasks(2)
+    scene.cluster.record(table, thief := scene.workers[1], 2)
+    scene.steal()
+    assert [each.worker is thief for each in reads] == [False] * 4 + [True] * 2
+
+
+def test_thieves_that_lack_a_hot_input_do_not_keep_its_holders_from_stealing():
+    scene, table, reads = reads_before_a_teams_tasks(8)
+    scene.cluster.network_rate = 50e6
+    scene.cluster.record(table, thief := list(scene.placement._backlogs.idle)[-1], 2)
+    scene.steal()
+    assert {each.worker for each in reads} == {scene.workers[0], thief}

@@ -179,8 +179,10 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
 
         A team's backlog lasts as long as its job, so any earlier task goes before that.
         """
-        choice = self.choose(share, worker) if has_team(own) and share in self else None
-        if choice is not None and rank(choice[1]) < rank(own):
+        lanes = self.get(share, {}) if has_team(own) else {}
+        heads = (lane.first() for lane in lanes.values())
+        may_be_one = len(lanes) > SAMPLE or any(not e or rank(e) < rank(own) for e in heads)
+        if may_be_one and (choice := self.choose(share, worker)) and rank(choice[1]) < rank(own):
             self.take_run(choice[0], worker)
             return True
         if (task := self.first_step(share)) is None or rank(task) > rank(own):

@@ -4,14 +4,20 @@ from __future__ import annotations
 
 from collections import Counter, defaultdict
 from collections.abc import Callable
-from heapq import heappop, heapreplace
+from heapq import heappop, heappush
 from itertools import chain, islice
 
 from slackwater.core.scheduler.placement.backlogs import Backlogs
 from slackwater.core.scheduler.placement.constraints import may_move
 from slackwater.core.scheduler.placement.estimate import ending, missing_bytes
+from slackwater.core.scheduler.placement.lanes import hot_inputs
 from slackwater.core.scheduler.placement.shares import Share
-from slackwater.core.scheduler.placement.teams import has_team, is_held_up, leaving_seconds
+from slackwater.core.scheduler.placement.teams import (
+    has_team,
+    is_held_up,
+    leaving_seconds,
+    may_hold_up,
+)
 from slackwater.core.scheduler.placement.tuning import (
     LEAST_GAIN,
     LEAST_STUCK_SECONDS,
@@ -20,6 +26,7 @@ from slackwater.core.scheduler.placement.tuning import (
     SAME_MACHINE_RATE,
     SAMPLE,
     SAMPLED_INPUTS,
+    SECOND_CHANCE,
     STOLEN_AT_ONCE,
     STUCK_TIMES,
     THIEVES_AT_ONCE,
@@ -133,6 +140,8 @@ class Stealing:
             return has_team(task) and not task.reserves and is_held_up(cluster, task, worker)
 
         for worker in self._backlogs.long if self.jobs_with_teams else ():
+            if not may_hold_up(cluster, worker, self.jobs_with_teams):
+                continue
             queued = islice(worker.assigned.values(), worker.slots, None)
             if keys := [task.key for task in queued if must_leave(task, worker)]:
                 cluster.recall(worker, keys)
@@ -149,13 +158,22 @@ class Stealing:
         return thief if may_move(self._cluster, task, victim, thief) else None
 
     def _try(self, victims: _Victims, thief: Worker) -> bool:
+        """A victim that gives nothing is left for this round, unless the thief lacks its hot input.
+
+        The emptiest workers are tried first, and those are the ones that have dropped theirs.
+        """
+        spared, has_stolen = _Victims(), False
         for _ in range(min(VICTIMS_TRIED, len(victims))):
-            surplus, index, victim = victims[0]
-            if victim is not thief and self._steal(victim, thief):
-                heapreplace(victims, (surplus / 2, index, victim))
-                return True
-            heappop(victims)
-        return False
+            surplus, index, victim = heappop(victims)
+            if has_stolen := victim is not thief and self._steal(victim, thief):
+                spared.append((surplus / 2, index, victim))
+                break
+            sent = islice(reversed(victim.assigned.values()), 1)
+            if any(missing_bytes(hot_inputs(task), thief) for task in sent):
+                spared.append((surplus * SECOND_CHANCE, index, victim))
+        for entry in spared:
+            heappush(victims, entry)
+        return has_stolen
 
     def _steal(self, victim: Worker, thief: Worker) -> bool:
         if any(self.move(share, victim, thief) for share in self._backlogs[victim].queues):
@@ -186,9 +204,11 @@ class Stealing:
 
         if take(len(queue), queue.last):
             return True
-        # Tasks that gather cost nothing to move, but those that use their results queue after them.
+        # Reads and gathers cost nothing to move, but what uses their results queues after them.
         head = queue.first()
-        if head is None or has_team(head) or len(head.deps) > SAMPLE or not _gathers(head):
+        if head is None or has_team(head) or len(head.deps) > SAMPLE:
+            return False
+        if not _gathers(head) and missing_bytes((e for e in head.deps if not e.hot), thief):
             return False
         alike = [task for task in queue.last(STOLEN_AT_ONCE) if task.group is head.group]
         return take(len(alike), lambda count: alike[:count])

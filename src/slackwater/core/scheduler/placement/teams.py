@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections import deque
+from collections.abc import Collection
 from itertools import chain, islice
 from math import inf
 
@@ -64,6 +65,16 @@ def is_held_up(cluster: Cluster, task: Task, worker: Worker) -> bool:
     return True
 
 
+def may_hold_up(cluster: Cluster, worker: Worker, jobs: Collection[Job]) -> bool:
+    """False only if it `is_held_up` for no task of these jobs. Looks at one running task."""
+    if len(worker.assigned) < worker.slots:
+        return False
+    first = next(iter(worker.assigned.values()))
+    if abs(worker.busy_since + first.group.seconds - cluster.now) < HELD_UP_SECONDS:
+        return False
+    return not (len(jobs) == 1 and first.group.job in jobs and has_team(first))
+
+
 def leaving_seconds(cluster: Cluster, task: Task, victim: Worker, thief: Worker) -> float:
     """What it costs the rest of a team if a task is stolen. journal/exchange.md has the figures."""
     if not has_team(task) or is_held_up(cluster, task, victim):
@@ -106,22 +117,24 @@ class Teams:
         self._cluster = cluster
         self._backlogs = backlogs
         self._layout: Layout | None = None
-        self._weights: dict[Worker, int] = {}
+        self._is_current = False  # its workers have been checked since the last `reset`
+        self._staying: list[Worker] = []
         self._worked = 0.0  # when teams were last seen at work
         self._members: dict[tuple[int, int, int], deque[Worker]] = {}
         self._takers: dict[tuple[Job, int], Worker] = {}  # of groups that are being made
+        self._sites: dict[tuple[Job, int], Slots] = {}  # of those made, until the next `reset`
 
     def reset(self) -> None:
         """The workers may have changed. Thousands may do so in one turn, so this is cheap."""
-        sent = (task for worker in self._weights for task in islice(worker.assigned.values(), 1))
-        if self._layout:
+        sent = (task for worker in self._staying for task in islice(worker.assigned.values(), 1))
+        if self._is_current:
             self._worked = self._cluster.now
         elif self._cluster.now - self._worked > RESTING_SECONDS:
             if any(map(has_team, sent)):
                 self._worked = self._cluster.now
             else:
-                self._weights = {}
-        self._layout, self._members = None, {}
+                self._layout, self._staying, self._members = None, [], {}
+        self._is_current, self._sites = False, {}
         self._takers = {key: w for key, w in self._takers.items() if key[0].active and w.alive}
 
     def member_for(self, task: Task, taker: Worker | None = None) -> Worker | None:
@@ -133,9 +146,10 @@ class Teams:
         key = task.group.job, options.source_group
         if options.regroups:  # where most blocks are, since sources may have followed their inputs
             self._takers.pop(key, None)
-            blocks = task.deps[0].task.deps if task.deps else ()
-            some = blocks[:: len(blocks) // SAMPLE + 1]
-            site = layout.site_of_most(chain.from_iterable(each.holders or () for each in some))
+            if (site := self._sites.get(key)) is None:
+                blocks = task.deps[0].task.deps if task.deps else ()
+                holders = (each.holders or () for each in blocks[:: len(blocks) // SAMPLE + 1])
+                site = self._sites[key] = layout.site_of_most(chain.from_iterable(holders))
             return self._least_loaded(task, site, *options.team) if site else None
         if (first := self._takers.get(key)) not in layout.sites:
             if taker is not None:
@@ -159,8 +173,12 @@ class Teams:
         return False
 
     def _lay_out(self) -> Layout:
-        self._layout = self._layout or Layout(self._backlogs.pool.workers, self._weights)
-        self._weights = self._layout.weights
+        if not (self._layout and self._is_current):
+            workers, self._is_current = self._backlogs.pool.workers, True
+            staying = [each for each in workers if not each.retiring]
+            if not self._layout or staying != self._staying:
+                self._layout = Layout(workers, self._layout.weights if self._layout else {})
+                self._staying, self._members = staying, {}
         return self._layout
 
     def _least_loaded(self, task: Task, slots: Slots, index: int, count: int) -> Worker | None:

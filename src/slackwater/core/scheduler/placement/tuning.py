@@ -115,6 +115,7 @@ LINK_SHARE = 0.5  # of a machine's link for stolen inputs, which leaves the rest
 THIEVES_AT_ONCE = 256
 STOLEN_AT_ONCE = 512  # by one thief
 VICTIMS_TRIED = 3  # by one thief, on its machine and then anywhere
+SECOND_CHANCE = 0.98  # of a victim's rank, after a thief that lacked its hot input
 ROUND_SECONDS_A_WORKER = 1e-4
 VAIN_SECONDS = 0.002  # for each SAMPLE of a long window that no thief wanted: 20 times its cost
 
