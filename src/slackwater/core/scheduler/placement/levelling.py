@@ -1,4 +1,4 @@
-"""Moves work from a backlog that will end late, long before any worker is idle.
+"""Moves work from a machine that will end late, long before any worker is idle.
 
 A link carries far fewer inputs than a machine works through, so stealing at the end gains little.
 journal/levelling.md has the figures.
@@ -7,24 +7,41 @@ journal/levelling.md has the figures.
 from __future__ import annotations
 
 from collections import Counter
+from dataclasses import dataclass
 from heapq import nlargest, nsmallest
+from operator import attrgetter
 from statistics import median_low
 
 from slackwater.core.scheduler.placement.backlogs import Backlogs
 from slackwater.core.scheduler.placement.constraints import may_move
 from slackwater.core.scheduler.placement.estimate import missing_bytes
 from slackwater.core.scheduler.placement.lanes import Lanes, hot_inputs
-from slackwater.core.scheduler.placement.queues import Queue
 from slackwater.core.scheduler.placement.shares import Shares
 from slackwater.core.scheduler.placement.teams import has_team
 from slackwater.core.scheduler.placement.tuning import SAME_MACHINE_RATE, SAMPLE
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import QUEUED, RUNNING, Task, Worker
 
-LEAST_DRAINED, LEAST_SECONDS = 64, 0.45  # tasks and time, from which a backlog's end is foretold
-LATE_TIMES, LATE_SECONDS = 1.2, 0.5  # beyond the usual end
+# Tasks, or so many for each slot if that is more, and time, from which an end is foretold.
+LEAST_DRAINED, DRAINED_A_SLOT, LEAST_SECONDS = 32, 4, 0.45
+LATE_TIMES, LATE_SECONDS = 1.15, 0.5  # beyond the usual end
 RUN = 16  # neighbours for one thief in a cycle; so few that it runs others meanwhile
-LINK_SECONDS = 0.3  # of a machine's link, for the inputs that are on their way
+# Of a machine's link, or so many tasks' inputs if that is more, for those that are on their way.
+LINK_SECONDS, LINK_TASKS = 0.3, 1.5
+MOST_LATE = 4 * SAMPLE  # machines that give in one cycle
+
+_END = attrgetter("end")
+
+
+@dataclass(slots=True, eq=False)
+class _Drain:
+    """A machine's backlogs. Its workers share a speed and a link, and steal from each other."""
+
+    workers: list[Worker]
+    length: int = 0
+    most: int = 0  # its greatest length, with what has been moved since
+    since: float = 0.0
+    end: float = 0.0  # in seconds from now, at the rate at which it has shrunk
 
 
 class Levelling:
@@ -33,7 +50,7 @@ class Levelling:
         self._shares = shares
         self._lanes = lanes
         self._backlogs = backlogs
-        self._marks: dict[Worker, tuple[int, float]] = {}  # a backlog's greatest length, and when
+        self._drains: dict[str, _Drain] = {}
         self._moved: list[tuple[Task, str, int]] = []  # from which machine, with how many bytes
 
     def tick(self) -> None:
@@ -41,69 +58,89 @@ class Levelling:
         in_lanes = sum(len(lane) for own in self._lanes.values() for lane in own.values())
         # Long lanes even the workers out by themselves, and contested slots are not ours to give.
         if self._shares.contested or in_lanes > RUN * self._backlogs.pool.slots:
-            self._marks = {}
-        elif ends := self._foretell():
-            ends = dict.fromkeys(self._backlogs.idle, 0.0) | ends
-            usual = median_low(ends.values())
-            late = [each for each, end in ends.items() if end > LATE_TIMES * usual + LATE_SECONDS]
-            if late:
-                early = [w for w, end in ends.items() if end <= usual and w.open and not w.spared]
-                end_of = ends.__getitem__
-                self._level(nlargest(SAMPLE, late, end_of), nsmallest(2 * SAMPLE, early, end_of))
+            self._drains = {}
+        elif known := self._foretell():
+            idle = (w for w in self._backlogs.idle if self._place(w) not in self._drains)
+            known += {self._place(worker): _Drain([worker]) for worker in idle}.values()
+            usual = median_low(map(_END, known))
+            if late := [each for each in known if each.end > LATE_TIMES * usual + LATE_SECONDS]:
+                early = nsmallest(2 * MOST_LATE, (e for e in known if e.end <= usual), _END)
+                self._level(nlargest(MOST_LATE, late, _END), early, usual)
 
     def sources(self) -> set[str]:
         return {host for _, host, size in self._moved if size}
 
-    def _foretell(self) -> dict[Worker, float]:
-        """In how many seconds each backlog will be empty, at the rate at which it has shrunk."""
-        now, earlier, ends = self._cluster.now, self._marks, {}
-        self._marks = {}
-        for worker in self._backlogs.long:
-            if not worker.alive or len(self._backlogs[worker].queues) != 1:
-                continue
-            length = self._backlogs[worker].queued_and_sent
-            most, since = earlier.get(worker, (0, now))
-            self._marks[worker] = (length, now) if length >= most else (most, since)
-            if most - length >= LEAST_DRAINED and now - since >= LEAST_SECONDS:
-                ends[worker] = length * (now - since) / (most - length)
-        return ends
+    def _place(self, worker: Worker) -> str:
+        """On a single machine, each worker stands for one."""
+        return worker.host if len(self._cluster.hosts) > 1 else worker.name
 
-    def _level(self, late: list[Worker], early: list[Worker]) -> None:
+    def _foretell(self) -> list[_Drain]:
+        """Returns those whose end is known."""
+        now, earlier, known = self._cluster.now, self._drains, []
+        self._drains = drains = {}
+        for worker in self._backlogs.long:
+            if worker.alive and len((backlog := self._backlogs[worker]).queues) == 1:
+                if (drain := drains.get(place := self._place(worker))) is None:
+                    drain = drains[place] = _Drain([])
+                drain.workers.append(worker)
+                drain.length += backlog.queued_and_sent
+        for place, drain in drains.items():
+            drain.most, drain.since = drain.length, now
+            if (former := earlier.get(place)) is None or former.most <= drain.length:
+                continue
+            drain.most, drain.since = former.most, former.since
+            least = max(LEAST_DRAINED, DRAINED_A_SLOT * sum(each.slots for each in drain.workers))
+            if drain.most - drain.length >= least and now - drain.since >= LEAST_SECONDS:
+                drain.end = drain.length * (now - drain.since) / (drain.most - drain.length)
+                known.append(drain)
+        return known
+
+    def _level(self, late: list[_Drain], early: list[_Drain], usual: float) -> None:
+        def load(worker: Worker) -> float:
+            return self._backlogs[worker].queued_and_sent / worker.slots
+
         copying = Counter[str]()
         for _, host, size in self._moved:
             copying[host] += size
-        for victim in late:
-            for _ in range(victim.slots):
-                if not (early and self._move(victim, early[0], copying)):
+        for source in late:
+            slots = sum(each.slots for each in source.workers)
+            saved = slots * source.end / source.length  # for each task, with what follows it
+            excess = int(source.length * (1 - usual / source.end) / 2)
+            for _ in range(slots):
+                if not early or excess <= 0:
                     break
+                able = (each for each in early[0].workers if each.open and not each.spared)
+                if thief := min(able, key=load, default=None):
+                    victim = max(source.workers, key=load)
+                    if not (moved := self._move(victim, thief, excess, saved, copying)):
+                        break
+                    excess, source.most = excess - moved, source.most - moved
+                    early[0].most += moved
                 early.pop(0)
 
-    def _move(self, victim: Worker, thief: Worker, copying: Counter[str]) -> bool:
+    def _move(
+        self, victim: Worker, thief: Worker, most: int, saved: float, copying: Counter[str]
+    ) -> int:
         """From the far end to the front, so that the link is used now and not at the end."""
-        cluster, backlogs, (most, since) = self._cluster, self._backlogs, self._marks[victim]
-        ((share, queue),), moved = backlogs[victim].queues.items(), 0
-        drained = max(most - backlogs[victim].queued_and_sent, 1)
-        saved = victim.slots * (cluster.now - since) / drained  # with what follows it
-        if copying[victim.host] > (budget := LINK_SECONDS * cluster.network_rate):
-            return False
-        for task in queue.last(min(RUN, max(len(queue) - LEAST_DRAINED, 0))):
+        cluster, backlogs, moved = self._cluster, self._backlogs, 0
+        ((share, queue),) = backlogs[victim].queues.items()
+        for task in queue.last(min(RUN, most, len(queue) // 2)):
             size = missing_bytes(task.deps, thief)
+            budget = LINK_SECONDS * cluster.network_rate * (2 if moved else 1)  # for whole runs
             if (
-                copying[victim.host] > 2 * budget  # so that runs are seldom cut short
+                copying[victim.host] > max(budget, LINK_TASKS * size)
                 or size > saved * SAME_MACHINE_RATE  # serving it would cost more than running it
                 or has_team(task)
                 or missing_bytes(hot_inputs(task), thief)
                 or not may_move(cluster, task, victim, thief)
             ):
                 break
-            backlogs[thief].queues.setdefault(share, Queue(thief)).push(task, True)
-            backlogs.changed[thief] = backlogs.long[thief] = None
+            backlogs.add(task, share, thief, hurried=True)
             self._moved.append((task, victim.host, size))
             copying[victim.host] += size
             moved += 1
         queue.trim()
-        self._marks[victim] = most - moved, since
-        return moved > 0
+        return moved
 
 
 def _is_being_copied(task: Task) -> bool:
