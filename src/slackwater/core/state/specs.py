@@ -5,9 +5,11 @@ from __future__ import annotations
 
 from array import array
 from collections.abc import Iterator
+from functools import lru_cache
 
 from msgspec import DecodeError, Raw
 from msgspec.msgpack import Decoder, encode
+from msgspec.structs import replace
 
 from slackwater.config.limits import EMBEDDED_LITERAL_BYTES
 from slackwater.core.state.keymap import KeyMap
@@ -15,7 +17,10 @@ from slackwater.core.state.native import native
 from slackwater.core.state.records import Batch, Group, Result, Task
 from slackwater.protocol.clients import Options, Submit, TaskSpec
 
-_SPEC, _SPECS = Decoder(TaskSpec), Decoder(list[TaskSpec])
+SHARED_OPTIONS = 4_096  # more than an exchange has teams
+
+_SPEC, _SPECS, _OPTIONS = Decoder(TaskSpec), Decoder(list[TaskSpec]), Decoder(Options)
+_PLAIN = Options()
 
 
 class Specs:
@@ -57,6 +62,18 @@ class Specs:
             for spec in self.unusual
             if spec.literal is not None and spec.literal.size > EMBEDDED_LITERAL_BYTES
         ]
+
+
+def lean(options: Options) -> Options:
+    """An equal record that shares what it can. Each task of a wide exchange has its own."""
+    if options.team is None or options.workers or options.resources:
+        return options
+    return _shared(encode(options))
+
+
+@lru_cache(SHARED_OPTIONS)
+def _shared(packed: bytes) -> Options:
+    return replace(_OPTIONS.decode(packed), workers=_PLAIN.workers, resources=_PLAIN.resources)
 
 
 def _wrong_field(packed: Raw) -> str:

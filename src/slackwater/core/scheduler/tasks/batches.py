@@ -28,7 +28,7 @@ from slackwater.core.state.records import (
     further_result,
     make_task,
 )
-from slackwater.core.state.specs import Specs, make_tasks
+from slackwater.core.state.specs import Specs, lean, make_tasks
 from slackwater.core.state.users import number_of
 from slackwater.protocol.base import session_of
 from slackwater.protocol.clients import Options, Submit, TaskSpec
@@ -126,7 +126,7 @@ class Batches:
         options, steps = None, 0
         for piece, spec in specs.pieces():
             if spec is not None and spec.options is not None:
-                options = spec.options
+                options = lean(spec.options)
             made, lacking = make_tasks(piece, options, groups, batch, known, further, patterns)
             tasks += made
             orphans += lacking

@@ -3,13 +3,13 @@
 from __future__ import annotations
 
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.facts import INTENT, Fact, Facts
+from slackwater.core.state.facts import INTENT, Fact, Facts, first_intent
 from slackwater.core.state.records import Worker
 from slackwater.protocol.intents import Intent, IntentRecorded
 
 
 def record_intent(cluster: Cluster, worker: Worker, intent: Intent) -> None:
-    first = cluster.intents.get(intent.key, {}).get(intent.target)
+    first = first_intent(cluster, intent.key, intent.target)
     if first is None and (task := cluster.tasks.get(intent.key)):
         Facts(cluster).record(task.result, Fact.INTENT, INTENT.pack(intent.target, intent.digest))
 
