@@ -65,7 +65,7 @@ class JoinWorker(MeasuredWorker):
     def receive(self, messages: list[link.ToWorker]) -> None:
         for message in messages:
             if isinstance(message, Directory):
-                self.told += BLOCK_NAME_BYTES * sum(len(blocks) for _, blocks in message.holders)
+                self.told += BLOCK_NAME_BYTES * sum(len(blocks) for _, blocks in message.after([]))
             if isinstance(message, Directory | Assemble):
                 self.report(message)  # the answer is checked, but not every block of every section
             else:

@@ -18,7 +18,7 @@ from slackwater.core.state import records
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.worker.holdings import COPY_BOOKKEEPING
 from slackwater.protocol import workers as link
-from slackwater.protocol.exchanges import Assemble, Directory
+from slackwater.protocol.exchanges import Assemble, Directory, Holders
 from slackwater.protocol.tasks import Done
 
 if TYPE_CHECKING:
@@ -45,7 +45,7 @@ class WorkerWatch:
             tuple[int, int], int
         ] = {}  # those that have been freed since the last
         self._located: dict[int, int] = {}  # the checksum last asked for
-        self._directories: dict[int, Directory] = {}
+        self._directories: dict[int, Holders] = {}
         self._unwelcome: list[link.Run | link.Acquire] = []
 
     def has(self, key: int, number: int) -> bool:
@@ -87,9 +87,10 @@ class WorkerWatch:
         elif isinstance(message, link.DeleteUnclaimed):
             self.recorders, self._unclaimed = {}, {}
         elif isinstance(message, Directory):
-            self._directories[message.exchange] = message
+            former = self._directories.get(message.exchange, [])
+            self._directories[message.exchange] = message.after(former)
         elif isinstance(message, Assemble):
-            holders = self._directories[message.exchange].holders
+            holders = self._directories[message.exchange]
             blocks = dict(block for _, held in holders for block in held)
             checksum = self._located[message.key]
             self._worker.world.work.gather(message.key, checksum, message.exchange, blocks)

@@ -8,7 +8,6 @@ from core.graph_rig import Rig, sent, state
 from core.node import CHECKSUM, Node
 
 from slackwater.config.limits import MIB
-from slackwater.core.scheduler.tasks import exchanges
 from slackwater.core.worker import effects, events
 from slackwater.protocol import workers as link
 from slackwater.protocol.exchanges import (
@@ -57,7 +56,9 @@ class Exchange(Rig):
 
     @property
     def directory(self):
-        holders = sent(self.cluster.workers["c"], Directory)[-1].holders
+        holders = []
+        for each in sent(self.cluster.workers["c"], Directory):
+            holders = each.after(holders)
         return {at: [key for key, _ in blocks] for at, blocks in holders}
 
     def lose_second_block(self):
@@ -101,9 +102,8 @@ def test_a_silent_holders_block_is_read_from_its_other_copy_long_before_it_is_gi
     assert not rig.cluster.workers["b"].open
 
 
-def flapping(monkeypatch, entries_a_second):
-    """Both blocks are on `a` and `b`. With so small a budget, they stand for a wide exchange."""
-    monkeypatch.setattr(exchanges, "ENTRIES_A_SECOND", entries_a_second)
+def flapping():
+    """Both blocks are on `a` and `b`."""
     rig = Exchange()
     rig.read(rig.parts[0])
     rig.copy(rig.blocks[0], "b"), rig.copy(rig.blocks[1], "a")
@@ -116,29 +116,51 @@ def fall_silent(rig, name):
     assert rig.cluster.workers[name].silent
 
 
-@pytest.mark.parametrize(("entries_a_second", "entries"), [(500_000, 80), (0.1, 6)])
-def test_holders_that_flap_cost_no_more_entries_than_the_budget(
-    monkeypatch, entries_a_second, entries
-):
-    rig = flapping(monkeypatch, entries_a_second)
-    (reader := rig.cluster.workers["c"]).outbox.clear()
-    for name in "ba" * 20:
-        fall_silent(rig, name)
-    told = (blocks for each in sent(reader, Directory) for _, blocks in each.holders)
-    assert sum(map(len, told)) == entries
+def test_readers_turn_from_each_silent_holder_and_hear_only_of_the_blocks_that_move():
+    rig = Exchange()
+    rig.read(rig.parts[0])
+    first, second = (block.key for block in rig.blocks)
+    rig.copy(rig.blocks[1], "c")
+    reader, before = rig.cluster.workers["c"], len(sent(rig.cluster.workers["c"], Directory))
+    for silent, other in ["bc", "cb"] * 10:
+        fall_silent(rig, silent)
+        assert rig.directory == {"a:1": [first], f"{other}:1": [second]}
+    told = (blocks for each in sent(reader, Directory)[before:] for _, blocks in each.after([]))
+    assert [key for blocks in told for key, _ in blocks] == [second] * 20
+
+
+def test_a_later_reader_is_told_where_all_blocks_are_now():
+    rig = Exchange()
+    rig.read(rig.parts[0])
+    rig.copy(rig.blocks[1], "c")
+    fall_silent(rig, "b")
+    rig.say(late := rig.cluster.workers["a"], link.Locate(rig.parts[1].key, rig.parts[1].checksum))
+    (told,) = sent(late, Directory)
+    assert not told.amends and [at for at, _ in told.after([])] == ["a:1", "c:1"]
+
+
+def test_the_blocks_that_are_nowhere_stay_last_in_an_amended_directory():
+    former = [("a:1", [(1, 1), (2, 2)]), (NOWHERE, [(3, 3), (4, 4)])]
+    moved = Directory(50, [(NOWHERE, [(1, 1)]), ("b:1", [(2, 2), (3, 3)])], amends=True)
+    assert moved.after(former) == [("b:1", [(2, 2), (3, 3)]), (NOWHERE, [(4, 4), (1, 1)])]
 
 
 @pytest.mark.parametrize("fault", ["lasting silence", "crash", "failed read", "retirement"])
-def test_a_reader_turns_from_a_failing_holder_though_the_budget_is_spent(monkeypatch, fault):
-    rig = flapping(monkeypatch, 0.001)
-    fall_silent(rig, "b"), fall_silent(rig, "a")
+def test_a_reader_turns_back_from_a_failing_holder(fault):
+    rig = flapping()
+    fall_silent(rig, "b")
+    rig.silent = set()
+    rig.pass_time(0.5)
     assert list(rig.directory) == ["a:1"]
     if fault == "lasting silence":
+        rig.silent = {"a"}
         rig.pass_time(rig.cluster.settings.worker_timeout - 1)
     elif fault == "crash":
         rig.kill("a")
     elif fault == "failed read":
         part = rig.parts[0]
+        for block in rig.blocks:
+            rig.cluster.strike(block, rig.cluster.workers["a"])
         rig.say(rig.cluster.workers["c"], link.Locate(part.key, part.checksum, "a:1"))
     else:
         rig.engine.membership.retire(rig.cluster.workers["a"], "it was asked to")
@@ -165,8 +187,8 @@ def test_a_block_that_comes_back_as_other_bytes_is_never_listed_beside_the_first
     rig.lose_second_block()
     rig.finish(rig.blocks[1], checksum=12345, meaning=meaning)
     rig.pass_time(0.5)
-    told = sent(rig.cluster.workers["c"], Directory)
-    assert not told[-1].holders and "12345" not in repr(told)
+    told = [each.after([]) for each in sent(rig.cluster.workers["c"], Directory)]
+    assert not told[-1] and "12345" not in repr(told)
     rig.answer("a"), rig.answer("c")
     assert rig.parts[0].ready and rig.parts[0].checksum != before
 

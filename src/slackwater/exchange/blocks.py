@@ -67,6 +67,16 @@ class Sizes:
         return [end - start for start, end in pairwise([0, *array("Q", self.ends())])]
 
 
+def filled_sections(ends: bytes) -> bytes:
+    """A byte for each section, which is 0 if that is empty."""
+    whole, count = int.from_bytes(ends, "little"), len(ends) // _WORD
+    # Each end less the one before is a size. Mostly none is 0, which one search shows.
+    sizes = (whole - (whole << 8 * _WORD)).to_bytes(len(ends) + 2 * _WORD, "little", signed=True)
+    if bytes(_WORD) not in (sizes := sizes[: len(ends)]):
+        return b"\1" * count
+    return bytes(map(bool, array("Q", sizes)))
+
+
 def contents(sections: memoryview) -> Iterator[tuple[memoryview, int]]:
     """What each of some sections holds, with its checksum."""
     at = 0

@@ -2,11 +2,18 @@
 
 from __future__ import annotations
 
+from typing import cast
+
+from msgspec import Raw
+from msgspec.msgpack import Decoder, encode
+
 from slackwater.protocol.base import Message
 
 Blocks = list[tuple[int, int]]
 Holders = list[tuple[str, Blocks]]  # each worker's address, with the blocks to read there
 NOWHERE = "nowhere"  # the last address, for the blocks that are being made again
+
+_HOLDERS = Decoder(Holders)
 
 
 class MeasureSections(Message):
@@ -26,11 +33,32 @@ class SectionSizes(Message):
 class Directory(Message):
     """Where an exchange's blocks are. It stands until the next one, or until the link closes.
 
-    Each lists the same blocks as the one before, unless either is empty.
+    Each stands for the same blocks as the one before, unless either is empty.
     """
 
     exchange: int
     holders: Holders  # none, once the worker may forget it
+    amends: bool = False  # it names only the blocks that have moved since the one before
+
+    @classmethod
+    def for_many(cls, exchange: int, holders: Holders, amends: bool = False) -> Directory:
+        """Encoded once, however many it is sent to. Until then, only `after` can read it."""
+        return cls(exchange, cast(Holders, Raw(encode(holders))), amends)
+
+    def after(self, former: Holders) -> Holders:
+        """The whole list, given that of the directory before it."""
+        given: Holders | Raw = self.holders
+        named = _HOLDERS.decode(given) if isinstance(given, Raw) else given
+        if not self.amends:
+            return named
+        moved = {block for _, blocks in named for block in blocks}
+        places: dict[str, Blocks] = {}
+        for address, blocks in former:
+            places.setdefault(address, []).extend(each for each in blocks if each not in moved)
+        for address, blocks in named:
+            places.setdefault(address, []).extend(blocks)
+        places[NOWHERE] = places.pop(NOWHERE, [])
+        return [(address, blocks) for address, blocks in places.items() if blocks]
 
 
 class Assemble(Message):

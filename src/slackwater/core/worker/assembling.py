@@ -36,8 +36,8 @@ class Assembling:
         match event:
             case exchanges.Assemble():
                 self._gather(event)
-            case exchanges.Directory(exchange, holders):
-                self._follow(exchange, holders)
+            case exchanges.Directory(exchange):
+                self._follow(exchange, event.after(self._directories.get(exchange, [])))
             case exchanges.MeasureSections():
                 self._measuring.add((event.exchange, event.round))
                 self._store.effects.append(event)

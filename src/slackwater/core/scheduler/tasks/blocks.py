@@ -2,13 +2,15 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Iterator
-from itertools import chain, zip_longest
+from collections.abc import Container, Iterable, Iterator, Set
+from itertools import zip_longest
 
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Result, Task, Worker
-from slackwater.exchange.blocks import Sizes
-from slackwater.protocol.exchanges import NOWHERE, Directory, Holders, MeasureSections, SectionSizes
+from slackwater.exchange.blocks import Sizes, filled_sections
+from slackwater.protocol.exchanges import NOWHERE, Directory, MeasureSections, SectionSizes
+
+_Places = dict[Worker | None, list[Result]]  # None has the blocks that are nowhere
 
 
 def _flaws(holder: Worker) -> tuple[bool, ...]:
@@ -18,10 +20,6 @@ def _flaws(holder: Worker) -> tuple[bool, ...]:
 
 def is_sound(holder: Worker) -> bool:
     return not any(_flaws(holder))
-
-
-def _is_only_silent(holder: Worker) -> bool:
-    return holder.silent and sum(_flaws(holder)) == 1
 
 
 def _best_holder(block: Result, current: Worker | None = None, zone: str | None = None) -> Worker:
@@ -56,7 +54,9 @@ class Measurement:
         self._rounds = rounds
         self._unasked = list(task.deps)
         self._asked: dict[int, tuple[Worker, dict[Result, int]]] = {}  # by round
-        self._answers: list[tuple[list[Result], bytes]] = []
+        self.sizes = Sizes()
+        self._filled: dict[Result, bytes] = {}  # the `filled_sections` of the answer that it was in
+        self._patterns: dict[bytes, bytes] = {}  # of those, so that equal ones are shared
 
     @property
     def is_complete(self) -> bool:
@@ -90,103 +90,93 @@ class Measurement:
         del self._asked[answer.round]
         if answer.ends:
             self.checksums |= blocks
-            self._answers.append(([*blocks], answer.ends))
+            self.sizes.add(answer.ends)
+            filled = filled_sections(answer.ends)
+            self._filled |= dict.fromkeys(blocks, self._patterns.setdefault(filled, filled))
         else:  # a block has moved, or is about to be reported as damaged
             self._unasked += blocks
 
-    def sizes(self, only_beside: set[Result] | None = None) -> list[int]:
-        """By section. `only_beside` counts just the answers that any of those blocks were in."""
-        sizes = Sizes()
-        for blocks, ends in self._answers:
-            if only_beside is None or not only_beside.isdisjoint(blocks):
-                sizes.add(ends)
-        return sizes.by_section()
-
-    def share_of(self, some: set[Result]) -> list[int]:
-        """Their sizes by section. Those that were measured with others are taken to be as large."""
-        whole, mixed, found, among = Sizes(), Sizes(), 0, 0
-        for blocks, ends in self._answers:
-            if (count := sum(map(some.__contains__, blocks))) == len(blocks):
-                whole.add(ends)
-            elif count:
-                mixed.add(ends)
-                found, among = found + count, among + len(blocks)
-        parts = (each * found // among for each in mixed.by_section())
-        return list(map(sum, zip_longest(whole.by_section(), parts, fillvalue=0)))
+    def filled_by(self, blocks: Iterable[Result]) -> bytes:
+        """By section, whether any of these may have bytes there. Empty if none was measured."""
+        patterns = {self._filled[each] for each in blocks if each in self._filled}
+        return bytes(map(any, zip_longest(*patterns)))
 
 
 class _ZoneSources:
-    """Chooses the holder that one zone reads each block from, and tells it when that changes."""
+    """Chooses the holder that one zone reads each block from, and tells it of those that move."""
 
-    def __init__(self, cluster: Cluster, key: int, measurement: Measurement, zone: str) -> None:
+    def __init__(self, cluster: Cluster, key: int, checksums: dict[Result, int], zone: str) -> None:
+        """Only blocks with these checksums are ever named."""
         self.readers: dict[Worker, None] = {}
-        self.blocks: dict[Worker | None, list[Result]] = {}  # None has those that are nowhere
-        self.directory = Directory(key, [])
+        self.blocks: _Places = {None: list(checksums)}
+        self.foreign = 0.0  # the share of their bytes that is read from other zones
         self._cluster = cluster
-        self._measurement = measurement
+        self._key = key
+        self._checksums = checksums
         self._zone = zone
-        self._foreign: list[int] | None = None
-        self.revise()
+        self._size = sum(each.size for each in checksums) or 1
+        self._directory: Directory | None = None  # for new readers, until a block moves
+        self.revise(None)
 
-    def foreign(self, section: int) -> int:
-        """The bytes of it that are read from other zones."""
-        if self._foreign is None:
-            far = (blocks for at, blocks in self.blocks.items() if at and at.zone != self._zone)
-            some = set(chain.from_iterable(far))
-            self._foreign = self._measurement.share_of(some) if some else []
-        return self._foreign[section] if self._foreign else 0
+    def tell(self, reader: Worker) -> None:
+        if reader not in self.readers:
+            self.readers[reader] = None
+            self._directory = self._directory or self._listed(self.blocks, amends=False)
+            self._cluster.tell(reader, self._directory)
 
-    def revise(self) -> None:
-        """Only blocks with the checksums that were measured are ever named."""
-        current = {block: holder for holder, blocks in self.blocks.items() for block in blocks}
-        self.blocks, lost, checksums = {}, [], self._measurement.checksums
-        for block, checksum in checksums.items():
-            if is_readable(block) and block.checksum == checksum:
-                holder = _best_holder(block, current.get(block), self._zone)
-                self.blocks.setdefault(holder, []).append(block)
-            else:
-                lost.append(block)
-        if lost:
-            self.blocks[None] = lost
-        holders = [
-            (at.address if at else NOWHERE, [(each.key, checksums[each]) for each in blocks])
-            for at, blocks in self.blocks.items()
-        ]
-        if holders != self.directory.holders:
-            self.announce(holders)
+    def revise(self, holders: Container[Worker | None] | None) -> None:
+        moved: _Places = {}
+        for holder in [each for each in self.blocks if holders is None or each in holders]:
+            staying: list[Result] = []
+            for block in self.blocks[holder]:
+                is_there = is_readable(block) and block.checksum == self._checksums[block]
+                best = _best_holder(block, holder, self._zone) if is_there else None
+                (staying if best is holder else moved.setdefault(best, [])).append(block)
+            self.blocks[holder] = staying
+            if not staying:
+                del self.blocks[holder]
+        if not moved:
+            return
+        for holder, blocks in moved.items():
+            self.blocks.setdefault(holder, []).extend(blocks)
+        far = (blocks for at, blocks in self.blocks.items() if at and at.zone != self._zone)
+        self.foreign = sum(each.size for blocks in far for each in blocks) / self._size
+        self._directory = None
+        if self.readers:
+            self.announce(self._listed(moved, amends=True))
 
-    def announce(self, holders: Holders) -> None:
-        self.directory, self._foreign = Directory(self.directory.exchange, holders), None
+    def announce(self, directory: Directory) -> None:
         for reader in self.readers:
-            self._cluster.tell(reader, self.directory)
+            self._cluster.tell(reader, directory)
+
+    def _listed(self, places: _Places, amends: bool) -> Directory:
+        checksums = self._checksums
+        holders = [
+            (at.address if at else NOWHERE, [(each.key, checksums[each]) for each in places[at]])
+            for at in sorted(places, key=lambda holder: holder is None)
+        ]
+        return Directory.for_many(self._key, holders, amends)
 
 
 class Sources:
     """Where an exchange's readers get each block. Those of one zone share a directory."""
 
-    def __init__(self, cluster: Cluster, key: int, measurement: Measurement) -> None:
+    def __init__(self, cluster: Cluster, key: int, checksums: dict[Result, int]) -> None:
         self._cluster = cluster
         self._key = key
-        self._measurement = measurement
+        self._checksums = checksums
         self._zones: dict[str, _ZoneSources] = {}
-
-    @property
-    def entries(self) -> int:
-        """That new directories would put on the links."""
-        readers = sum(len(each.readers) for each in self._zones.values())
-        return len(self._measurement.checksums) * readers
 
     def tell(self, reader: Worker) -> bool:
         """Whether it is the first of its zone."""
         if is_first := (name := reader.zone) not in self._zones:
-            self._zones[name] = _ZoneSources(self._cluster, self._key, self._measurement, name)
-        if reader not in (zone := self._zones[name]).readers:
-            zone.readers[reader] = None
-            self._cluster.tell(reader, zone.directory)
+            self._zones[name] = _ZoneSources(self._cluster, self._key, self._checksums, name)
+        self._zones[name].tell(reader)
         return is_first
 
-    def foreign(self, reader: Worker, section: int) -> int:
-        return self._zones[reader.zone].foreign(section)
+    def foreign(self, reader: Worker) -> float:
+        """The share of the exchange that it reads from other zones."""
+        return self._zones[reader.zone].foreign
 
     def left(self, worker: Worker) -> bool:
         """Whether any block was read from it."""
@@ -194,20 +184,24 @@ class Sources:
             own.readers.pop(worker, None)
         return any(worker in each.blocks for each in self._zones.values())
 
-    def is_outdated(self, failed: str | None = None, minds_silence: bool = True) -> bool:
-        """Looks at the holders that are not sound, and at one that has `failed` a reader."""
+    def among(self, workers: Set[Worker]) -> set[Worker]:
+        """Those that blocks are read from."""
+        return {w for zone in self._zones.values() for w in zone.blocks if w in workers}
+
+    def is_outdated(self, failed: str) -> bool:
+        """Looks at the holders that are not sound, and at the one that has failed a reader."""
         return any(
             holder.unreachable or _would_move(blocks, holder, name)
             for name, zone in self._zones.items()
             for holder, blocks in zone.blocks.items()
             if holder is not None and (holder.address == failed or not is_sound(holder))
-            if minds_silence or not _is_only_silent(holder)
         )
 
-    def revise(self) -> None:
+    def revise(self, holders: Container[Worker | None] | None = None) -> None:
+        """Chooses again for the blocks of these holders, or for all."""
         for zone in self._zones.values():
-            zone.revise()
+            zone.revise(holders)
 
     def close(self) -> None:
         for zone in self._zones.values():
-            zone.announce([])
+            zone.announce(Directory(self._key, []))

@@ -9,12 +9,13 @@ from __future__ import annotations
 from collections.abc import Callable
 from dataclasses import dataclass
 from heapq import heapify, heappop, heapreplace
-from itertools import count
+from itertools import count, filterfalse
 from statistics import median
 
 from slackwater.config.limits import MIB
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.tuning import ORDER_SECONDS
+from slackwater.core.scheduler.base.chores import Chore
 from slackwater.core.scheduler.tasks.blocks import Measurement, Sources, is_readable, is_sound
 from slackwater.core.scheduler.tasks.failures import Failures
 from slackwater.core.scheduler.tasks.generations import Generations
@@ -31,9 +32,7 @@ SKEWED = 3  # times the median output
 # An exchange fails early once its blocks take FILLED of all capacity, and point to MARGIN times it.
 FILLED, MARGIN = 0.4, 1.5
 REST_SECONDS_A_BLOCK = 2e-5  # between two reviews of an exchange, each of which looks at them all
-# Of directories, over all exchanges, that are sent to turn readers from holders which are only
-# silent. On overloaded machines some always are: journal/bugs/silent-holders-resend-directories.md.
-ENTRIES_A_SECOND = 500_000
+BLOCKS_A_TASK = 4  # that a review looks at in the time of a chore's one task
 
 
 @dataclass(slots=True, eq=False)
@@ -71,7 +70,7 @@ class Exchanges:
         self._open: dict[int, _Open] = {}
         self._rounds = count(1)
         self._away: dict[str, tuple[float, int]] = {}  # when each worker left, and its most room
-        self._ignores_silence_until = 0.0
+        self._is_reviewing = False
 
     def fetch_blocks(self, task: Task) -> bool:
         """Asks workers for those that can be had only from the state folder or the store.
@@ -145,7 +144,7 @@ class Exchanges:
         ):
             return False
         if exchange.sources is None:
-            exchange.sources = Sources(cluster, task.key, exchange.measurement)
+            exchange.sources = Sources(cluster, task.key, exchange.measurement.checksums)
         elif locate.failed is not None and exchange.sources.is_outdated(locate.failed):
             exchange.sources.revise()
             exchange.has_news = True
@@ -154,7 +153,7 @@ class Exchanges:
         section = task.sections[result.key - task.key]
         cluster.tell(worker, Assemble(result.key, task.key, section))
         if locate.failed is None:
-            if foreign := exchange.sources.foreign(worker, section):
+            if foreign := int(result.size * exchange.sources.foreign(worker)):
                 cluster.totals.bytes_between_zones += foreign
                 task.group.report.bytes_between_zones += foreign
             cluster.totals.bytes_exchanged += result.size
@@ -178,12 +177,8 @@ class Exchanges:
                 exchange.has_news |= exchange.sources.left(worker)
 
     def tick(self) -> None:
-        has_unsound = bool(self._open) and not all(map(is_sound, self._cluster.workers.values()))
-        minds_silence = self._cluster.now >= self._ignores_silence_until
-        for exchange in list(self._open.values()):
-            if self._cluster.now >= exchange.rests_until:
-                is_outdated = has_unsound and self._must_redirect(exchange, minds_silence)
-                self._review(exchange, is_outdated)
+        if self._open and not self._is_reviewing:
+            self._states.chores.start(self._review_all())
         if self._away and not self._failures.absences.may_bring_room:
             lately = self._cluster.now - self._cluster.settings.full_timeout
             self._away = {name: each for name, each in self._away.items() if each[0] > lately}
@@ -213,24 +208,26 @@ class Exchanges:
             text += f"the workers' memory and disks hold {capacity // MIB:,} MiB"
             self._failures.fail(task, Failure(Cause.NO_ROOM, text))
 
-    def _must_redirect(self, exchange: _Open, minds_silence: bool) -> bool:
-        """Whether its readers should turn from a holder. If just for silence, that is then ignored
-        in proportion to the cost. A holder that stays silent is lost, which never waits."""
-        sources = exchange.sources
-        if sources is None or not sources.is_outdated(minds_silence=minds_silence):
-            return False
-        if not sources.is_outdated(minds_silence=False):
-            rest = REST_SECONDS_A_BLOCK * len(exchange.task.deps)
-            rest += sources.entries / ENTRIES_A_SECOND
-            self._ignores_silence_until = max(self._ignores_silence_until, self._cluster.now) + rest
-        return True
+    def _review_all(self) -> Chore:
+        """A lost worker had blocks of hundreds of a wide shuffle's exchanges."""
+        cluster, self._is_reviewing = self._cluster, True
+        unsound = set(filterfalse(is_sound, cluster.workers.values()))
+        for key, exchange in list(self._open.items()):
+            if cluster.now < exchange.rests_until:
+                continue
+            is_due = _has_news(exchange)
+            yield from self._states.chores.spend(1 + is_due * exchange.task.degree // BLOCKS_A_TASK)
+            if self._open.get(key) is not exchange:
+                continue
+            suspects = exchange.sources.among(unsound) if exchange.sources and unsound else set()
+            if is_due or any(each.unreachable for each in suspects):
+                self._review(exchange)
+            elif exchange.sources and suspects:
+                exchange.sources.revise(suspects)
+        self._is_reviewing = False
 
-    def _review(self, exchange: _Open, is_outdated: bool) -> None:
+    def _review(self, exchange: _Open) -> None:
         task, sources = exchange.task, exchange.sources
-        # Of a lost block, that it is back, has failed, or is to be fetched.
-        has_news = exchange.has_news or any(e.ready or e.task.failure for e in exchange.lost)
-        if not (has_news or is_outdated or task.state != DONE):
-            return
         exchange.lost, exchange.has_news = _lost_blocks(task), False
         exchange.rests_until = self._cluster.now + REST_SECONDS_A_BLOCK * len(task.deps)
         has_failed = any(block.task.failure for block in exchange.lost)
@@ -245,12 +242,12 @@ class Exchanges:
 
     def _update_results(self, exchange: _Open) -> None:
         """Those that the lost blocks' holders had no bytes for are ready all the same."""
-        task, lacking = exchange.task, exchange.measurement.sizes(only_beside=exchange.lost)
+        task, lacking = exchange.task, exchange.measurement.filled_by(exchange.lost)
         for result, section in zip(task.results, task.sections, strict=True):
-            self._states.set_ready(result, not (lacking and lacking[section]))
+            self._states.set_ready(result, section >= len(lacking) or not lacking[section])
 
     def _finish(self, exchange: _Open) -> None:
-        task, by_section = exchange.task, exchange.measurement.sizes()
+        task, by_section = exchange.task, exchange.measurement.sizes.by_section()
         if not exchange.measurement.is_current:
             self._states.wait_again(task)
             return
@@ -258,16 +255,21 @@ class Exchanges:
             self._failures.fail(task, Failure(Cause.REFUSED, "names a section that no block has"))
             return
         sizes = [GATHERED_HEAD + by_section[section] for section in task.sections]
-        workers = self._cluster.workers.values()
-        cap = max(worker.memory_limit for worker in workers)
-        if max(sizes) > LARGEST_OUTPUT * cap and max(sizes) > max(map(_most_disk, workers)):
-            output = _describe(max(sizes), by_section)
+        workers, most = self._cluster.workers.values(), max(sizes)
+        if all(most > max(LARGEST_OUTPUT * w.memory_limit, _most_disk(w)) for w in workers):
+            output, cap = _describe(most, by_section), max(w.memory_limit for w in workers)
             text = f"{output}, and fits no worker's disk, or cap of {cap // MIB:,} MiB"
             self._failures.fail(task, Failure(Cause.MEMORY, text))
         else:
             self._generations.finish_exchange(task, sizes)
             if exchange.lost:
                 self._update_results(exchange)
+
+
+def _has_news(exchange: _Open) -> bool:
+    """Of a lost block, that it is back, has failed, or is to be fetched. Or it lacks sizes."""
+    is_back = any(each.ready or each.task.failure for each in exchange.lost)
+    return exchange.has_news or is_back or exchange.task.state != DONE
 
 
 def _lost_blocks(task: Task) -> set[Result]:

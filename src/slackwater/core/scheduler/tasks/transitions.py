@@ -100,7 +100,7 @@ class Transitions:
         self._placement = placement
         self._reservations = reservations
         self.transfers = transfers  # is told when a result that is being broadcast has `gone`
-        self._exchanges_of: dict[Result, dict[Task, None]] = {}  # those running or finished
+        self._exchanges_of: dict[Result, tuple[Task, ...]] = {}  # those running or finished
         self.chores = Chores()
         self.waits = Waits(cluster, self._check_again)
         self.once = Once(cluster)
@@ -197,8 +197,9 @@ class Transitions:
     def run_exchange(self, task: Task) -> None:
         _move(task, RUNNING)
         task.group.job.runnable += 1
+        known, alone = self._exchanges_of, (task,)
         for dep in task.deps:
-            self._exchanges_of.setdefault(dep, {})[task] = None
+            known[dep] = known[dep] + alone if dep in known else alone
         self.exchanges.start(task)
 
     def set_ready(self, result: Result, ready: bool) -> None:
@@ -303,9 +304,8 @@ class Transitions:
                 self._leave_worker(task)
         elif state in (RUNNING, DONE):
             for dep in task.deps:
-                del self._exchanges_of[dep][task]
-                if not self._exchanges_of[dep]:
-                    del self._exchanges_of[dep]
+                if len(all_of_them := self._exchanges_of.pop(dep)) > 1:
+                    self._exchanges_of[dep] = tuple([e for e in all_of_them if e is not task])
             self.exchanges.end(task)
 
     def _leave_worker(self, task: Task) -> None:
