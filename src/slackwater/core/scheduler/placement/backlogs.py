@@ -121,6 +121,14 @@ class Backlogs(dict[Worker, Backlog]):
         if worker in self.idle:
             self.idle[worker] = self.idle.pop(worker)
 
+    def take_youngest_idle(self) -> Worker | None:
+        """For a task that was lost with its worker. Where machines go by age, the one that has
+        been idle longest is the next, so a job's last task would be lost again and again."""
+        for worker in filter(self.idle.__contains__, islice(reversed(self.pool.workers), SAMPLE)):
+            del self.idle[worker]
+            return worker
+        return None
+
     def arrange_idle(self, by_machine: bool) -> None:
         """Puts each machine's workers together, or else the emptiest first, machines in turn.
 

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterable
 from itertools import islice
 from typing import Literal
@@ -14,7 +14,7 @@ from slackwater.core.scheduler.placement.estimate import ending, longest_unbroke
 from slackwater.core.scheduler.placement.express import Express
 from slackwater.core.scheduler.placement.filling import Assignment, Filling
 from slackwater.core.scheduler.placement.following import follows_input
-from slackwater.core.scheduler.placement.lanes import Lane, Lanes
+from slackwater.core.scheduler.placement.lanes import Lane, Lanes, hot_inputs
 from slackwater.core.scheduler.placement.levelling import Levelling
 from slackwater.core.scheduler.placement.pacing import is_large
 from slackwater.core.scheduler.placement.queues import Queue
@@ -66,6 +66,7 @@ class Placement:
         self.turns = Turns()
         size_windows(cluster)
         self._stirred = False  # some worker was filled in this policy cycle
+        self._gone: deque[int] = deque(maxlen=SAMPLE)  # the processes of the latest workers to go
 
     @property
     def busy(self) -> bool:
@@ -145,6 +146,8 @@ class Placement:
         self._backlogs.idle.pop(worker, None)
         self.pool.count(worker)
         self.pacing.closed(worker)
+        if not worker.alive:
+            self._gone.append(worker.process)
         if worker.keeps_backlog:
             return []
         self._teams.reset()
@@ -236,6 +239,8 @@ class Placement:
             worker = locality.home(task, backlogs)
             if worker is None and in_team:
                 worker = self._teams.member_for(task)
+            elif worker is None and task.sent_to in self._gone and not task.made:
+                worker = None if hot_inputs(task) else backlogs.take_youngest_idle()
             elif worker and backlogs.idle and self._by_memory and worker.load > FILLING:
                 worker = locality.emptier(cluster, task, worker, backlogs)
         is_urgent = options is not None and options.urgent
