@@ -77,7 +77,7 @@ class Levelling:
     def _foretell(self) -> list[_Drain]:
         """Returns those whose end is known."""
         now, earlier, known = self._cluster.now, self._drains, []
-        self._drains = drains = {}
+        self._drains = drains = dict[str, _Drain]()
         for worker in self._backlogs.long:
             if worker.alive and len((backlog := self._backlogs[worker]).queues) == 1:
                 if (drain := drains.get(place := self._place(worker))) is None:
@@ -111,7 +111,8 @@ class Levelling:
                     break
                 able = (each for each in early[0].workers if each.open and not each.spared)
                 if thief := min(able, key=load, default=None):
-                    victim = max(source.workers, key=load)
+                    if (victim := max(source.workers, key=load)).spared:
+                        break  # it passes tasks on by itself, and its disk or link may be slow
                     if not (moved := self._move(victim, thief, excess, saved, copying)):
                         break
                     excess, source.most = excess - moved, source.most - moved

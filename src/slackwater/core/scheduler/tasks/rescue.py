@@ -46,6 +46,8 @@ def remake_awaited(cluster: Cluster, lifecycle: Lifecycle) -> None:
         for worker in cluster.workers.values():
             if cluster.now - worker.busy_since > LEAST_STRANDED_SECONDS:
                 _remake_for_sent(cluster, lifecycle, worker)
+            if worker.incoming and cluster.now - worker.busy_since > QUEUED_SECONDS:
+                _recall_from_old_fetches(cluster, worker)
     _remake_for_exchanges(cluster, lifecycle)
 
 
@@ -65,6 +67,15 @@ def _remake_for_sent(cluster: Cluster, lifecycle: Lifecycle, worker: Worker) -> 
                 each.open and not each.slow for each in dep.holders or ()
             ):
                 cluster.recall(worker, [task.key])  # a sound worker has it too
+
+
+def _recall_from_old_fetches(cluster: Cluster, worker: Worker) -> None:
+    """A task's input has been made again, but this worker had begun to read the stranded copy."""
+    for task in list(islice(worker.assigned.values(), worker.slots)):
+        remade = (e for e in task.deps if e.ready and cluster.steered.get(e.key) == [])
+        senders = filter(None, (worker.incoming.get(each.key) for each in remade))
+        if not task.reserves and any(_has_sick_disk(cluster, each) for each in senders):
+            cluster.recall(worker, [task.key])
 
 
 def _remake_for_exchanges(cluster: Cluster, lifecycle: Lifecycle) -> None:
