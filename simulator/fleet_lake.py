@@ -32,7 +32,7 @@ KEYS_A_JOB = 1 << COUNTER_BITS - 3
 
 
 class Night(NamedTuple):
-    """Seconds until the model is fitted and from there on, each beside that of evenly busy slots."""
+    """Seconds to the model and from there on, each beside what evenly busy slots would take."""
 
     fitted: float
     least_to_fit: float

@@ -186,7 +186,7 @@ class Sources:
 
     def among(self, workers: Set[Worker]) -> set[Worker]:
         """Those that blocks are read from."""
-        return {w for zone in self._zones.values() for w in zone.blocks if w in workers}
+        return {w for zone in self._zones.values() for w in zone.blocks if w and w in workers}
 
     def is_outdated(self, failed: str) -> bool:
         """Looks at the holders that are not sound, and at the one that has failed a reader."""

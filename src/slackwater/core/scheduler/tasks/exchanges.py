@@ -6,10 +6,12 @@ blocks' sections, and tells each reader where the blocks are: see `blocks.py`.
 
 from __future__ import annotations
 
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from heapq import heapify, heappop, heapreplace
 from itertools import count, filterfalse
+from math import inf
 from statistics import median
 
 from slackwater.config.limits import MIB
@@ -32,6 +34,7 @@ SKEWED = 3  # times the median output
 # An exchange fails early once its blocks take FILLED of all capacity, and point to MARGIN times it.
 FILLED, MARGIN = 0.4, 1.5
 REST_SECONDS_A_BLOCK = 2e-5  # between two reviews of an exchange, each of which looks at them all
+MEASURED_AT_ONCE = 12_000  # results, each of which takes about 8 µs to finish
 BLOCKS_A_TASK = 4  # that a review looks at in the time of a chore's one task
 
 
@@ -44,7 +47,7 @@ class _Open:
     lost: set[Result]  # blocks that are being made again, or fetched
     has_news: bool = False  # of those, since the last review
     sources: Sources | None = None  # once it has a reader
-    rests_until: float = 0.0
+    rests_until: float = inf  # at first, until it is its turn to be measured
 
 
 class Exchanges:
@@ -71,6 +74,8 @@ class Exchanges:
         self._rounds = count(1)
         self._away: dict[str, tuple[float, int]] = {}  # when each worker left, and its most room
         self._is_reviewing = False
+        self._unasked: deque[_Open] = deque()
+        self._awaited = 0  # results whose sizes were asked for in this cycle, and have yet to come
 
     def fetch_blocks(self, task: Task) -> bool:
         """Asks workers for those that can be had only from the state folder or the store.
@@ -106,8 +111,18 @@ class Exchanges:
 
     def start(self, task: Task) -> None:
         measurement = Measurement(self._cluster, task, self._rounds)
-        self._open[task.key] = _Open(task, measurement, _lost_blocks(task))
-        measurement.ask()
+        self._open[task.key] = exchange = _Open(task, measurement, _lost_blocks(task))
+        self._unasked.append(exchange)
+        self._ask_more()
+
+    def _ask_more(self) -> None:
+        """All of a wide shuffle's last exchanges open at once, and their answers would queue."""
+        while self._unasked and self._awaited < MEASURED_AT_ONCE:
+            exchange = self._unasked.popleft()
+            if self._open.get(exchange.task.key) is exchange:
+                exchange.rests_until = 0.0
+                exchange.measurement.ask()
+                self._awaited += len(exchange.task.results)
 
     def lose(self, task: Task, block: Result) -> None:
         exchange = self._open[task.key]
@@ -125,7 +140,9 @@ class Exchanges:
         if (exchange := self._open.get(answer.exchange)) and exchange.task.state != DONE:
             exchange.measurement.take(worker, answer)
             if exchange.measurement.is_complete:
+                self._awaited = max(self._awaited - len(exchange.task.results), 0)
                 self._finish(exchange)
+                self._ask_more()
 
     def locate(self, worker: Worker, locate: Locate) -> bool:
         """Tells a worker how to put a result together. False if no open exchange has it.
@@ -177,6 +194,8 @@ class Exchanges:
                 exchange.has_news |= exchange.sources.left(worker)
 
     def tick(self) -> None:
+        self._awaited = 0  # so that a silent holder holds up no other exchange
+        self._ask_more()
         if self._open and not self._is_reviewing:
             self._states.chores.start(self._review_all())
         if self._away and not self._failures.absences.may_bring_room:
