@@ -21,6 +21,7 @@ LEFT, RIGHT = 0, 1
 BUCKET_BYTES = 64
 WORDS_A_BUCKET = 3  # on average, of the five that it can hold
 FEW_KEYS = 2048
+MOST_SPREAD = 3  # times as many numbers as rows, for each number to have a place of its own
 MOST_ROWS = 2**31  # so that two rows' numbers fit in a word
 IN_CACHE = 1 << 12  # buckets. Up to this many have one word each, so that hardly any is full
 
@@ -144,13 +145,18 @@ def _is_quick_in_pandas(table: Any, other: Any, how: str) -> bool:
     """It hashes a few numbers within the cache, walks two sorted sides, and knows a range."""
     if not all(_are_numbers(each.dtype) for each in (table, other)):
         return False
-    if len(pd.unique(table[:: len(table) // (4 * FEW_KEYS + 1) + 1])) < FEW_KEYS:
+    if _sampled(table) < FEW_KEYS:
         return True
     if not pd.Index(table, copy=False).is_monotonic_increasing:
         return False
     if table.dtype.kind == "i" and how != "inner" and np.ptp(np.diff(table)) == 0:
         return True
     return bool(pd.Index(other, copy=False).is_monotonic_increasing)
+
+
+def _sampled(keys: Any) -> int:
+    """How many are distinct among about four times `FEW_KEYS` of them."""
+    return len(pd.unique(keys[:: len(keys) // (4 * FEW_KEYS + 1) + 1]))
 
 
 def _are_numbers(dtype: Any) -> bool:
@@ -191,13 +197,43 @@ def _words(parts: list[Any]) -> Any:
     return hashes
 
 
-def _filled(words: Any) -> tuple[Any, Any, int]:
-    """The buckets, each word's group, and how many groups there are."""
-    size = max(len(words) // WORDS_A_BUCKET, min(len(words), IN_CACHE))
+def _filled(words: Any, room: int = 0) -> tuple[Any, Any, int]:
+    """The buckets, each word's group, and how many groups there are. `room` is in words."""
+    room = room or len(words)
+    size = max(room // WORDS_A_BUCKET, min(room, IN_CACHE))
     memory, groups = np.zeros((size + 1) * BUCKET_BYTES, np.uint8), np.empty(len(words), np.uint32)
     aligned = memory[-memory.ctypes.data % BUCKET_BYTES :][: size * BUCKET_BYTES]
     count = call("fill_buckets", len(words), words, aligned, size, groups)
     return aligned.reshape(size, BUCKET_BYTES), groups, count
+
+
+def numbered(words: Any) -> tuple[Any, Any] | None:
+    """Each word's group, and the groups' words. None if pandas finds those sooner."""
+    if (span := int(words.max()) - (least := int(words.min())) + 1) > MOST_SPREAD * len(words):
+        return None if _sampled(words) < 3 * FEW_KEYS else _numbered_in_buckets(words)
+    groups, known = np.empty(len(words), np.intp), np.empty(min(span, len(words)), np.int64)
+    places = np.zeros(span, np.uint32)
+    return groups, known[
+        : call("number_range", len(words), words, least, places, groups, known)
+    ].copy()
+
+
+def _numbered_in_buckets(words: Any) -> tuple[Any, Any]:
+    """They grow as they fill, so as to stay in a cache."""
+    groups, known = np.empty(len(words), np.intp), np.empty(0, np.int64)
+    count, at, room = np.zeros(1, np.uint32), 0, IN_CACHE * WORDS_A_BUCKET
+    while at < len(words):
+        buckets = _filled(known, room)[0]
+        known = np.concatenate([known, np.empty(room - len(known), np.int64)])
+        rest = len(words) - at, words[at:], buckets, len(buckets), groups[at:]
+        at += call("number_words", *rest, known, count, room)
+        room = min(room * _growth(room, at), room + len(words) - at)
+    return groups, known[: count[0]].copy()
+
+
+def _growth(distinct: int, rows: int) -> int:
+    """Of d equally likely words, so many rows repeat about rows² / 2d."""
+    return max(min(rows**2 // (2 * (rows - distinct) + 1) * 5 // 4 // distinct + 1, 128), 2)
 
 
 def _confirmed(groups: Any, parts: list[Part], known: list[Part]) -> Any:

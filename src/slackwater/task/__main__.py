@@ -7,7 +7,7 @@ import resource
 import sys
 from functools import partial
 
-from slackwater.exchange import matching
+from slackwater.exchange import grouping, matching
 from slackwater.serialization import class_data, locks
 from slackwater.system import library_options
 from slackwater.system.imports import after_import
@@ -70,6 +70,7 @@ def main(
         )
     after_import("cloudpickle.cloudpickle", enums.restore_on_load)
     matching.install(for_all=True)
+    grouping.install()
     library_options.apply_on_import()
     class_data.begin_task(0)
     del sys.argv[1:]  # user code that parses its arguments should find none

@@ -36,6 +36,16 @@ static inline uint32_t group_of(number word, const Bucket *buckets, number at, n
     }
 }
 
+// Its group, which is a new one if the word is new.
+static inline uint32_t add(number word, Bucket *buckets, number size, uint32_t *distinct) {
+    number at = home(word, size);
+    uint32_t group = group_of(word, buckets, at, size), slot;
+    if (group) return group;
+    while ((slot = buckets[at].offered++) >= WIDTH) at = at + 1 == size ? 0 : at + 1;
+    buckets[at].words[slot] = word;
+    return buckets[at].groups[slot] = ++*distinct;
+}
+
 // Numbers distinct words in the order in which they first come, and returns how many there are.
 // The buckets are zeroed, and have more slots than there are words.
 EXPORT number fill_buckets(
@@ -44,16 +54,39 @@ EXPORT number fill_buckets(
     uint32_t distinct = 0;
     for (number row = 0; row < count; row++) {
         if (row + AHEAD < count) __builtin_prefetch(buckets + home(words[row + AHEAD], size));
-        number at = home(words[row], size);
-        uint32_t group = group_of(words[row], buckets, at, size), slot;
-        if (!group) {
-            while ((slot = buckets[at].offered++) >= WIDTH) at = at + 1 == size ? 0 : at + 1;
-            buckets[at].words[slot] = words[row];
-            buckets[at].groups[slot] = group = ++distinct;
-        }
-        groups[row] = group - 1;
+        groups[row] = add(words[row], buckets, size, &distinct) - 1;
     }
     return distinct;
+}
+
+// The same, but lists them in `known`, and stops once it has `most`. Returns the rows that it took.
+EXPORT number number_words(
+    number count, const number *words, Bucket *buckets, number size, number *groups,
+    number *known, uint32_t *distinct, number most
+) {
+    uint32_t found = *distinct;
+    number row = 0;
+    for (; row < count && found < most; row++) {
+        if (row + AHEAD < count) __builtin_prefetch(buckets + home(words[row + AHEAD], size));
+        known[found] = words[row];
+        groups[row] = add(words[row], buckets, size, &found) - 1;
+    }
+    *distinct = found;
+    return row;
+}
+
+// For words that each have one of the zeroed `places`. Returns how many are distinct.
+EXPORT number number_range(
+    number count, const number *words, number least, uint32_t *places, number *groups, number *known
+) {
+    uint32_t found = 0;
+    for (number row = 0; row < count; row++) {
+        if (row + AHEAD < count) __builtin_prefetch(places + (words[row + AHEAD] - least));
+        uint32_t *place = places + (words[row] - least);
+        if (!*place) known[found] = words[row], *place = ++found;
+        groups[row] = *place - 1;
+    }
+    return found;
 }
 
 // Each word's number, or -1.
