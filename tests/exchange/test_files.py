@@ -63,9 +63,16 @@ def describe(part):
 
 
 @pytest.fixture(autouse=True)
-def _small_files_as_computed(monkeypatch):
+def _small_files_as_computed(monkeypatch, request):
     monkeypatch.setattr(files, "LEAST_APART", 0)
+    if "as_persisted" in request.fixturenames:
+        return
     monkeypatch.setattr(dd.dask_expr._expr, "optimize_blockwise_fusion", lambda expr: expr)
+
+
+@pytest.fixture
+def as_persisted():
+    """Leaves Dask's own fusion on."""
 
 
 def merged(rows, partitions=3):
@@ -87,6 +94,15 @@ def test_files_give_what_their_partition_gives(tmp_path, seed, is_shuffled):
         return merged(rows, partitions) if is_shuffled else rows
 
     check(build, describe_with_blocks if is_shuffled else describe, all_hops=[1 + seed // 2 % 2])
+
+
+@pytest.mark.parametrize("seed", SEEDS[:12])
+def test_fused_files_give_what_their_partition_gives(tmp_path, seed, as_persisted):
+    test_files_give_what_their_partition_gives(tmp_path, seed + 500, is_shuffled=True)
+
+
+def test_fused_files_are_shuffled_apart(tmp_path, monkeypatch, as_persisted):
+    test_alike_files_are_never_joined_whole(tmp_path, monkeypatch, merged)
 
 
 @pytest.mark.parametrize(("count", "partitions"), [(9, 0), (9, 3), (9, 7), (136, 40)])

@@ -9,13 +9,17 @@ import dask.array as da
 import dask.dataframe as dd
 import numpy as np
 import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from dask.bytes.core import read_block_from_file
 
 import slackwater.graph  # noqa: F401
-from slackwater.dask_compat.exchanges import declaring
+from slackwater.dask_compat import reads
+from slackwater.dask_compat.exchanges import declaring, files, switch
 from slackwater.dask_compat.reading import blocks, planning
 from slackwater.dask_compat.reading.parquet import open_each, read_each
+from tests.exchange.test_differential import check, describe_with_blocks
 
 
 def frame(seed, rows):
@@ -173,3 +177,25 @@ def test_a_night_of_every_format_on_a_cluster(client, store, fs):
         store.log.clear()
         assert (da.from_zarr("s3://bucket/z", **given).compute() == rows.to_numpy()).all()
         assert len([each for each in store.asked() if "/c/" in each[1]]) > 1
+
+
+@pytest.mark.parametrize("has_nulls", [False, True])
+@pytest.mark.parametrize("slots", [2, 16])
+def test_files_are_shuffled_apart_only_if_slots_would_idle(store, monkeypatch, slots, has_nulls):
+    for at in range(9):
+        numbers = pa.array(np.arange(10) + at, mask=np.full(10, has_nulls and at == 4))
+        pq.write_table(pa.table(dict.fromkeys("kabcdefgh", numbers)), file := io.BytesIO())
+        store.objects[f"t/{at}.parquet"] = file.getvalue()
+    lengths, run = [], reads.Steps.run
+    monkeypatch.setattr(reads.Steps, "run", lambda *e: lengths.append(len(e[1])) or run(*e))
+    monkeypatch.setattr(files, "LEAST_APART", 0)
+    monkeypatch.setattr(switch, "slots", lambda: slots)
+
+    def build():
+        with declaring():
+            rows = dd.read_parquet("s3://bucket/t", storage_options=store.options)
+        keys = dd.from_pandas(pd.DataFrame({"k": np.arange(40), "w": 0.5}), 3)
+        return rows[["k", "a"]].merge(keys, "left", on="k", broadcast=False)
+
+    check(build, describe_with_blocks, all_hops=[1])
+    assert set(lengths) == (set() if slots == 2 else {10, 30} if has_nulls else {10})

@@ -6,7 +6,7 @@ So the files are taken apart only if their footers show that they all have the s
 
 from __future__ import annotations
 
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass
 from itertools import pairwise
 from typing import Any
@@ -17,6 +17,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from dask.task_spec import Task
 
+from slackwater.dask_compat.reading.parquet import open_each
 from slackwater.exchange.notes import unspaced
 
 
@@ -99,21 +100,28 @@ def _are_alike(reader: Any, parts: list[Any]) -> bool:
     if len(parts) == 1:
         return False  # Dask joins nothing, so there is nothing to gain
     names = {*reader.columns, *(reader.index or ())}
-    paths = dict.fromkeys(part["piece"][0] for part in parts)
-    first, *others = (_form(reader.fs, path, names) for path in paths)
+    first, *others = (footer and _form(footer, names) for footer in _footers(reader, parts))
     return first is not None and all(each == first for each in others)
 
 
-def _form(fs: Any, path: str, names: set[str]) -> Any:
+def _footers(reader: Any, parts: list[Any]) -> Iterator[Any]:
+    """None for one that can't be read."""
+    by_path = {part["piece"][0]: part for part in parts}
+    if opened := open_each(reader, [*by_path.values()]):
+        yield from (each.footer for each in opened)
+    for path in () if opened else by_path:
+        with reader.fs.open(path, "rb") as file:
+            yield pq.read_metadata(file)
+
+
+def _form(metadata: Any, names: set[str]) -> Any:
     """All that decides the types of a file's frame. None if its values have a say."""
-    with fs.open(path, "rb") as file:
-        footer = pq.ParquetFile(file)
-        schema, metadata = footer.schema_arrow, footer.metadata
+    stored, schema = metadata.schema, metadata.schema.to_arrow_schema()
     fields = [field for field in schema if field.name in names]
     if not all(_is_plain(field.type) for field in fields):
         return None
     widened = {f.name for f in fields if pa.types.is_integer(f.type) or pa.types.is_boolean(f.type)}
-    places = [at for at in range(len(footer.schema)) if footer.schema.column(at).path in widened]
+    places = [at for at in range(len(stored)) if stored.column(at).path in widened]
     for group in map(metadata.row_group, range(metadata.num_row_groups)):
         for statistics in (group.column(at).statistics for at in places if group.num_rows):
             if statistics is None or not statistics.has_null_count or statistics.null_count:

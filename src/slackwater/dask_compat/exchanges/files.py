@@ -20,14 +20,17 @@ from fsspec.implementations.local import LocalFileSystem
 from pandas.api.types import is_scalar
 
 from slackwater.config.limits import MIB
+from slackwater.dask_compat.exchanges import switch
 from slackwater.dask_compat.exchanges.indexes import are_columns, users_of
 from slackwater.dask_compat.exchanges.merges import is_constant
 from slackwater.dask_compat.expansion.folded import each_of, item
 from slackwater.dask_compat.expansion.frames import parts_of_files
 from slackwater.dask_compat.lookups.sifting import Sieve, Sifted
+from slackwater.dask_compat.reading.parquet import LISTED
 
 LEAST_APART = 2 * MIB  # about what is read of a file, for it to be worth its own steps
 MOST_APART = 512  # partitions; more keep any cluster busy as they are
+MOST_REMOTE = 8  # files in a partition
 
 _COMPARISONS = _expr.EQ, _expr.NE, _expr.LT, _expr.LE, _expr.GT, _expr.GE
 _TESTS = _expr.And, _expr.Or, _expr.XOr, _expr.Invert, _expr.IsNa, _expr.NotNull, _expr.Between
@@ -45,15 +48,11 @@ class Files:
         self._users = users_of(exprs)
         sources = (e.frame.frame if type(e.frame) is Sifted else e.frame for e in shuffles)
         bare = {each._name for each in sources if self._has_one_taker(each)}
-        for read in exprs:
-            if type(read) is FusedIO and (files := _files(read)):
-                regions = self._regions(read)
-                shuffled = [each for each in regions if each[-1]._name in bare]
-                filtered = [each for each in regions if type(each[-1]) is _expr.Filter]
-                if shuffled and read.npartitions <= MOST_APART:
-                    self._read_apart(shuffled[0], files)
-                elif filtered:
-                    self._filter_each(filtered[0], files)
+        for expr in exprs:
+            if type(expr) is FusedIO:
+                self._add(expr, bare)
+            elif type(expr) is _expr.Fused and expr._name in bare:
+                self._add_fused(expr)
         for expr in exprs:
             if type(expr) in (Sieve, Sifted) and (parts := self.parts.get(expr.frame._name)):
                 self.layers[expr._name], self.parts[expr._name] = expr.by_file(parts)
@@ -62,48 +61,42 @@ class Files:
         """Beside any sieves, which can take each file too."""
         return sum(type(each) is not Sieve for each in self._users[expr._name]) == 1
 
-    def _regions(self, read: Any) -> list[list[Any]]:
-        """The read and row-wise operations, of which only the last, a frame, is used elsewhere.
+    def _add(self, read: Any, bare: set[str]) -> None:
+        if not (files := _files(read)):
+            return
+        regions = _regions(read, self._users)
+        shuffled = [each for each in regions if each[-1]._name in bare]
+        filtered = [each for each in regions if type(each[-1]) is _expr.Filter]
+        if shuffled and read.npartitions <= MOST_APART:
+            self._read_apart(shuffled[0], files, shuffled[0][-1]._name)
+            self.layers = {each._name: {} for each in shuffled[0]} | self.layers
+        elif filtered and _is_local(read):  # remote files are fetched while the first is decoded
+            self._filter_each(filtered[0], files)
 
-        Rows pass one filter at most, and are never aligned with others.
-        """
-        filters, made_from = {read._name: ""}, {read._name: {read._name: read}}
-        waiting = list(self._users[read._name])
-        while waiting:
-            expr = waiting.pop()
-            if expr._name in filters or not _is_by_row(expr):
-                continue
-            inputs = [each._name for each in _varying(expr)]
-            passed = set(map(filters.get, inputs))
-            if passed == {""} or (len(passed - {None}) == len(passed) == 1 and _passes_on(expr)):
-                filters[expr._name] = (
-                    expr._name if type(expr) is _expr.Filter else passed.pop() or ""
-                )
-                before = {name: e for each in inputs for name, e in made_from[each].items()}
-                made_from[expr._name] = before | {expr._name: expr}
-                waiting += self._users[expr._name]
-        return [
-            list(region.values())
-            for last, region in made_from.items()
-            if region[last].ndim == 2
-            and all(u._name in region for name in region if name != last for u in self._users[name])
-        ]
+    def _add_fused(self, fused: Any) -> None:
+        """As `persist` and `to_delayed` leave it. Its first member is its result."""
+        reads = [each for each in fused.exprs if type(each) is FusedIO]
+        if len(reads) == 1 and fused.npartitions <= MOST_APART and (files := _files(reads[0])):
+            for region in _regions(reads[0], users_of(fused.exprs)):
+                if region[-1]._name == fused.exprs[0]._name:
+                    self._read_apart(region, files, fused._name)
 
     def _filter_each(self, region: list[Any], files: list[list[Any]]) -> None:
         from slackwater.dask_compat.reads import as_read, read_files
 
-        steps, layer, name = _steps(region), self._replace(region), region[-1]._name
-        reader = _reader(region[0])
+        self.layers |= {each._name: {} for each in region}
+        steps, reader, name = _steps(region), _reader(region[0]), region[-1]._name
+        layer = self.layers[name]
         for at in each_of(len(files)):
             key = f"read_parquet-filtered-{name}", at
             outer = map(TaskRef, steps.outer)
             layer[key] = Task(key, read_files, steps, reader, item(files, at), *outer)
             layer[name, at] = Task((name, at), as_read, TaskRef(key))
 
-    def _read_apart(self, region: list[Any], files: list[list[Any]]) -> None:
+    def _read_apart(self, region: list[Any], files: list[list[Any]], name: str) -> None:
         from slackwater.dask_compat.reads import read_file
 
-        steps, layer, name = _steps(region), self._replace(region), region[-1]._name
+        steps, layer = _steps(region), self.layers.setdefault(name, {})
         reader, empty, self.parts[name] = _reader(region[0]), region[-1]._meta.iloc[:0], []
         for at, each in enumerate(files):
             self.parts[name].append(
@@ -115,15 +108,37 @@ class Files:
             parts, outer = item(files, key[1]), map(TaskRef, steps.outer)
             layer[key] = Task(key, read_file, steps, reader, parts, key[2], empty, *outer)
 
-    def _replace(self, region: list[Any]) -> Layer:
-        self.layers |= {each._name: {} for each in region}
-        return self.layers[region[-1]._name]
+
+def _regions(read: Any, users: dict[str, list[Any]]) -> list[list[Any]]:
+    """The read and row-wise operations, of which only the last, a frame, is used elsewhere.
+
+    Rows pass one filter at most, and are never aligned with others.
+    """
+    filters, made_from = {read._name: ""}, {read._name: {read._name: read}}
+    waiting = list(users[read._name])
+    while waiting:
+        expr = waiting.pop()
+        if expr._name in filters or not _is_by_row(expr):
+            continue
+        inputs = [each._name for each in _varying(expr)]
+        passed = set(map(filters.get, inputs))
+        if passed == {""} or (len(passed - {None}) == len(passed) == 1 and _passes_on(expr)):
+            filters[expr._name] = expr._name if type(expr) is _expr.Filter else passed.pop() or ""
+            before = {name: e for each in inputs for name, e in made_from[each].items()}
+            made_from[expr._name] = before | {expr._name: expr}
+            waiting += users[expr._name]
+    return [
+        list(region.values())
+        for last, region in made_from.items()
+        if region[last].ndim == 2
+        and all(u._name in region for name in region if name != last for u in users[name])
+    ]
 
 
 def _files(read: Any) -> list[list[Any]]:
     """The parts of each partition's files. Empty if not worth it.
 
-    Every task reads its neighbours' footers, which is cheap only if they are local.
+    Every task reads its neighbours' footers. On S3 that pays only if slots would be idle.
     """
     meta, expr = read._meta, read.operand("_expr")
     if type(expr).__name__ != "ReadParquetFSSpec" or not isinstance(meta, pd.DataFrame):
@@ -133,9 +148,17 @@ def _files(read: Any) -> list[list[Any]]:
     first, *_ = files = parts_of_files(read)
     if meta.columns.empty or any(type(part) is not dict for each in files for part in each):
         return []  # as when filters have left no file
-    if not isinstance(fs := _reader(read).fs, LocalFileSystem):
+    if _is_local(read):
+        size = _reader(read).fs.size(first[0]["piece"][0])
+    elif LISTED in first[0] and len(first) <= MOST_REMOTE and len(files) < switch.slots():
+        size = first[0][LISTED][0]
+    else:
         return []
-    return files if fs.size(first[0]["piece"][0]) >= LEAST_APART * len(first) else []
+    return files if size >= LEAST_APART * len(first) else []
+
+
+def _is_local(read: Any) -> bool:
+    return isinstance(_reader(read).fs, LocalFileSystem)
 
 
 def _reader(read: Any) -> Any:
