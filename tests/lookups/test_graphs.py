@@ -1,14 +1,18 @@
 """Each way of using a lookup table builds one index, and gives Dask's own partitions."""
 
+import random
+
 import dask.dataframe as dd
 import numpy as np
 import pandas as pd
 import pytest
 
 from slackwater.dask_compat.batches import joins, sizes
+from slackwater.exchange import matching
 from slackwater.exchange.index import Index
 
-from ..exchange.test_differential import describe_with_blocks, parts
+from ..exchange import test_skew
+from ..exchange.test_differential import SEEDS, check, describe_with_blocks, parts
 
 PARTS = 5
 KEYS = {"numbers": lambda n: n * 7, "text": lambda n: pd.array(n.astype(str), "string[pyarrow]")}
@@ -81,3 +85,33 @@ def test_a_table_with_more_rows_than_a_partition_is_not_cut_up(repeats, monkeypa
         return sales(KEYS["numbers"]).merge(pd.DataFrame({"k": n, "price": n}), "left", on="k")
 
     assert [len(each) > 0 for each in parts(build, 1)] == [at != 2 for at in range(PARTS)]
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_shuffled_merge_uses_the_index_that_measured_it(monkeypatch, seed):
+    """With the smaller caps some are opened, and then turn out to need slices."""
+    pick = random.Random(seed)
+    key = test_skew.KEYS[pick.choice(list(test_skew.KEYS))]
+    sides = [test_skew.table(pick, key, "axu", 100, pick.choice([0, 0.7]), [7])]
+    sides.append(
+        test_skew.table(pick, key, "byv", pick.choice([4, 60]), pick.choice([0, 0.7]), [7])
+    )
+    left, right = sides[:: pick.choice([1, -1])]
+    how, on = pick.choice(["left", "right", "inner", "inner"]), pick.choice(["k", ["k", "j"]])
+    cap = pick.choice([150_000, 2**30])
+    monkeypatch.setattr(sizes, "memory_limit", lambda: cap)
+    monkeypatch.setattr(matching, "LEAST_ROWS", 1)
+    check(
+        lambda: left.merge(right, how, on=on, broadcast=False), describe_with_blocks, all_hops=[1]
+    )
+
+
+@pytest.mark.parametrize("repeats", [0, 30])
+def test_a_shuffled_merge_builds_one_index_for_each_output(monkeypatch, repeats):
+    built, original, keys = [], Index.of, KEYS["text"]
+    monkeypatch.setattr(Index, "of", lambda keys: built.append(keys) or original(keys))
+    monkeypatch.setattr(matching, "LEAST_ROWS", 1)
+    monkeypatch.delattr(joins.Join, "_plan")
+    small = one(table(keys, repeats), 2)
+    merged = parts(lambda: sales(keys, 12).merge(small, on="k", broadcast=False, npartitions=3), 1)
+    assert len(built) == len(merged) == 3

@@ -21,11 +21,19 @@ from slackwater.dask_compat.batches.partitions import (
     whole_of,
     widen,
 )
-from slackwater.dask_compat.lookups.merging import index_of
-from slackwater.exchange import sharing
+from slackwater.dask_compat.lookups import merging
+from slackwater.exchange import matching, sharing
 from slackwater.exchange.columns import same_dtype
 from slackwater.exchange.keys import UnlikeKeysError, keys_of
-from slackwater.exchange.slices import INDEX, CannotSliceError, Pair, Side, Slicing, are_alike
+from slackwater.exchange.slices import (
+    INDEX,
+    CannotSliceError,
+    Pair,
+    Side,
+    Slicing,
+    are_alike,
+    frame_of,
+)
 from slackwater.task.worker import let_go_of_inputs
 
 LEAST_SLICES = 4
@@ -46,7 +54,7 @@ class Join:
     def __call__(self, task: Any, values: dict[Any, Any]) -> Any:
         sides = [values[each] for each in self.sides]
         at = int(_rows(sides[1]) > _rows(sides[0]))
-        if self.index and values[self.index] and self._fits_with_index(task, sides, values):
+        if self.index and self._fits(sides, values[self.index], task.kwargs["table"]):
             return NotImplemented
         large, small = sides[at], sides[1 - at]
         if not _rows(large) or (type(large) is Side and not large.is_uniform):
@@ -56,7 +64,12 @@ class Join:
                 return self._hashed(task, sides)
         other = small.whole() if type(small) is Side else whole_of(small)
         index = values[self.index] if self.index and task.kwargs["table"] != at else None
-        known = index or index_of(other, self._labels(1 - at))
+        known = index or merging.index_of(other, self._labels(1 - at))
+        if known and not self.index and _can_use_index(task, large, other, 1 - at):
+            sides[at], sides[1 - at] = (large := frame_of(large)), other
+            let_go_of_inputs()
+            if self._fits(sides, known, 1 - at):
+                return self._merged(task, sides, known, 1 - at)
         most_matches = len(other) if known is None else known.most_matches
         if (slicing := self._plan(at, large, other, max(most_matches, 1))) is None:
             return NotImplemented
@@ -90,11 +103,16 @@ class Join:
     def _labels(self, side: int) -> Any:
         return None if self.on[side] == [INDEX] else self.on[side]
 
-    def _fits_with_index(self, task: Any, sides: list[Any], values: dict[Any, Any]) -> bool:
-        """However large the table, since that is only mapped."""
-        at, index = 1 - task.kwargs["table"], values[self.index]
-        rows, table = sides[at], sides[1 - at]
-        if type(rows) is not pd.DataFrame or type(table) is not pd.DataFrame:
+    def _merged(self, task: Any, sides: list[Any], index: Any, table: int) -> Any:
+        """The task's result, for which pandas would have built such an index again."""
+        given = dict(zip(self.sides, sides, strict=True))
+        left, right = (each(given) if callable(each) else given[each.key] for each in task.args)
+        return merging.merge(left, right, index, table=table, **task.kwargs)
+
+    def _fits(self, sides: list[Any], index: Any, indexed: int) -> bool:
+        """However large the table, since that is in memory already, or only mapped."""
+        rows, table = sides[at := 1 - indexed], sides[indexed]
+        if not index or type(rows) is not pd.DataFrame or type(table) is not pd.DataFrame:
             return False
         frame = sizes.bytes_of(rows)
         row = frame // max(len(rows), 1) + WORKING_BYTES + sizes.bytes_of(table) // len(table)
@@ -135,6 +153,14 @@ class Join:
         if is_better_whole(count) or count < LEAST_SLICES * slicing.rows:
             return None
         return None if slicing.has_unsteady_keys() else slicing
+
+
+def _can_use_index(task: Any, large: Any, other: Any, table: int) -> bool:
+    """And is worth it, and would fit whole if no key of the other side were repeated."""
+    rows, stored, frame = _rows(large), *_bytes(large)
+    need = stored + 2 * frame + rows * (WORKING_BYTES + 8 * other.shape[1])
+    is_usual = rows >= matching.LEAST_ROWS and type(large) is not Spooled and need < sizes.room()
+    return is_usual and merging.can_be_table(table, task.kwargs)
 
 
 def _rows(side: Any) -> int:
