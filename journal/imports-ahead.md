@@ -17,7 +17,7 @@ libraries, and kept its own copy of 100 MiB.
 | When a graph is submitted | Safe, but nothing overlaps the client's own import and planning |
 | **When a connected client imports a collection, or builds a frame** | |
 
-Only a worker that has run nothing heeds it, and only if sharing the libraries pays by the usual rule.
+Only an idle worker with no set-up heeds it, and only if sharing the libraries pays by the usual rule.
 That rule never shares on a worker of one slot. On 256 such machines, imports then took 13% of each
 one's CPU, since a second process for reading needed a template after all. So one slot counts as two.
 Its first tasks wait for the import, which they would otherwise each repeat.
@@ -38,6 +38,10 @@ One worker of four slots and 2 GiB, and 32 local files:
 The worker still takes 2.2 s to import what the client does in 0.9, as the client had pandas and s3fs
 already. That is now the longest step before the night's real work.
 
-A worker that joins later is not told, and one that has run a task does not listen. Their processes
+At first a worker that had run any task did not listen. So after one warm-up call, each of four slots
+imported for itself, which took 5 of a small join's 20 core-seconds. Now it listens, and forks replace
+the processes that have cached less than the libraries would add.
+
+A worker that joins later is not told, and a busy one does not listen. Their processes
 import for themselves, as before. Once the template has the same libraries, a process's own copy counts
 as a leak, so it is replaced when a task is short of memory, unless it has cached four times as much.

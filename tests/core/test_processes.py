@@ -326,12 +326,30 @@ def test_a_new_worker_imports_what_is_expected_once_and_its_tasks_wait_for_that(
     assert {each.origin for each in processes} == {node.slots.setup.template} != {None}
 
 
-def test_a_worker_that_has_run_a_task_imports_nothing_ahead():
+def test_a_worker_that_is_running_a_task_imports_nothing_ahead():
     node = Forking(4)
-    node.end(node.start())
+    node.start()
     node.tell(FRAMES)
     node.answer()
     assert not node.imports and node.slots.setup.template is None
+
+
+def test_processes_that_have_only_warmed_up_give_way_to_forks():
+    node = Forking(4)
+    for each in (used := [node.start() for _ in range(4)]):
+        node.end(each)
+    node.tell(FRAMES)
+    processes = [node.start() for _ in range(4)]
+    assert node.imports == 1 and set(node.slots.all).isdisjoint(used)
+    assert {each.origin for each in processes} == {node.slots.setup.template}
+
+
+def test_processes_stay_when_a_later_client_expects_the_same_libraries():
+    node = Forking(1)
+    node.tell(FRAMES)
+    node.end(first := node.start())
+    node.tell(FRAMES)
+    assert node.start() is first and node.imports == 1
 
 
 def test_a_process_with_its_own_libraries_is_replaced_once_memory_is_short():

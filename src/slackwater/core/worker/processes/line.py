@@ -322,11 +322,17 @@ class Line:
         self.template = self.base = self._step = None
 
     def expect(self, modules: list[str]) -> None:
-        """A client's tasks will import these. Only a worker that has run nothing heeds that."""
-        is_used = any(each.task or each.is_used for each in self._tree.leaves)
-        if self.is_early or not (is_used or self.base or self.template or self.plugins):
-            self.note_import(*modules, least_spared=1)  # as even one slot then starts sooner
-            self.is_early = bool(self._shared)
+        """A client's tasks will import these. Only an idle worker with no set-up heeds that."""
+        is_busy = self.is_busy or any(each.task for each in self._tree.leaves)
+        if not self.is_early and (is_busy or self.epoch or self.plugins):
+            return
+        before = set(self._shared)
+        self.note_import(*modules, least_spared=1)  # as even one slot then starts sooner
+        self.is_early |= bool(new := self._shared - before)
+        for each in self._tree.leaves:  # which would import them too, unless a fork took its place
+            spared = sum(map(LIBRARIES.__getitem__, new - each.imported))
+            is_plain = each.is_used and not (each.values or each.kept or each.holder)
+            each.is_spent |= is_plain and spared > max(SLOW_IMPORTS, sum(each.caches))
 
     def note_import(self, *modules: str, least_spared: int = 0) -> None:
         """By a task. The libraries are shared once the slots' copies would be large, or
