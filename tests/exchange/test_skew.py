@@ -406,14 +406,29 @@ def test_a_merge_on_a_level_is_sliced(monkeypatch, partitions):
     assert largest_merge(monkeypatch, lambda: (merged.u - merged.v).sum()) < MIB / 8
 
 
-@pytest.mark.xfail(strict=True, reason="intervals get their type from which rows there are")
 def test_an_outer_merge_on_intervals_is_sliced(monkeypatch):
     def with_intervals(part):
         return part.assign(k=pd.arrays.IntervalArray.from_arrays(part.k, part.k + 1))
 
-    left, right = (e.map_partitions(with_intervals) for e in (heavy(40_000, "u"), heavy(1, "v")))
+    sides = heavy(40_000, "u"), heavy(1, "v")  # Dask can't describe intervals
+    left, right = (e.map_partitions(with_intervals, meta=e._meta.astype(float)) for e in sides)
     merged = left.merge(right, "outer", on="k", broadcast=False)
     assert largest_merge(monkeypatch, lambda: (merged.u - merged.v).sum()) < MIB / 8
+
+
+@pytest.mark.parametrize("seed", range(8 * ROUNDS))
+def test_intervals_get_the_type_that_dask_gives(monkeypatch, seed):
+    pick = random.Random(seed)
+
+    def side(name, rows):
+        n = np.array([*[0] * rows, *pick.choices(range(pick.choice([1, 9, 60])), k=40)])
+        n = n + pick.choice([0, 0, 5]) + pick.choice([0, 0.0]) * (seed % 3 == 0)
+        return keyed(pd.IntervalIndex.from_arrays(n, n + 1), name, on_index=False)
+
+    left, right = [side("u", 900), side("v", pick.choice([0, 2]))][:: pick.choice([1, -1])]
+    monkeypatch.setattr(sizes, "memory_limit", lambda: 20_000)
+    merged = left.merge(right, ["outer", "right"][seed % 2], on="k", broadcast=False)
+    check(lambda: merged, describe, all_hops=[1])
 
 
 @pytest.mark.parametrize("cap", [20_000, 1 << 30])

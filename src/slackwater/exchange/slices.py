@@ -20,13 +20,14 @@ from slackwater.exchange.columns import has_negative_zero, is_inferred, same_dty
 from slackwater.exchange.dictionaries import Dictionaries
 from slackwater.exchange.notes import is_spaced, unspaced
 from slackwater.exchange.pieces import Pieces, runs_of_pieces
-from slackwater.exchange.rows import Numbers
+from slackwater.exchange.rows import Numbers, spans_of
 from slackwater.exchange.stored import StoredSection
 
 LEFT, RIGHT = 0, 1
 _TIMES = pd.DatetimeIndex | pd.TimedeltaIndex
 INDEX = None  # in place of a key column's label
 LEAST_CUT = 64  # merged rows, for which a piece is cut up
+LEAST_COUNTED = 8192  # bytes of a pickled piece, for it to be loaded only to count its rows
 Pair = tuple[Any, Any]  # a left frame and a right one
 
 
@@ -91,10 +92,16 @@ class Side:
         return bool(is_alike or not found)
 
     def _rows_of(self, pieces: Pieces) -> Numbers:
-        if not (self.keeps_index and is_inferred(self._arguments[1].index)):
-            return pieces.rows()
-        pickles = (Pieces(pieces.data, each).runs() for each in pieces.starts[:, None])
-        return np.array([len(self._join(each, *self._arguments)) for each in pickles], np.int64)
+        """A pickle counts as one row, unless it is long or its labels are objects."""
+        counts = pieces.rows()
+        has_objects = self.keeps_index and is_inferred(self._arguments[1].index)
+        if has_objects or frames.PICKLED in pieces.layouts():
+            for at, start in enumerate(pieces.starts[:, None]):
+                (run,) = Pieces(pieces.data, start).runs()
+                is_pickle = run.layout == frames.PICKLED
+                if has_objects or (is_pickle and spans_of(run).lengths.sum() > LEAST_COUNTED):
+                    counts[at] = len(self._join([run], *self._arguments))
+        return counts
 
     def __reduce__(self) -> tuple[Any, ...]:
         return frame_of, (self.whole(),)
@@ -208,7 +215,7 @@ class Slicing:
 
         If rows are sorted, Arrow's -0.0 matches 0.0, and two indexes may keep either's zero.
         A key that is cast to the other side's type loses its sign, but only if some row matches.
-        Intervals get their type, and in two indexes their order, from which rows there are.
+        Two indexes of intervals get their order from which rows there are.
         """
 
         def keys(frame: Any, side: int) -> list[Any]:
@@ -216,8 +223,7 @@ class Slicing:
 
         others = keys(self.other, 1 - self.large)
         types = [each.dtype for each in others + keys(next(self.slices()), self.large)]
-        has_intervals = any(isinstance(each, pd.IntervalDtype) for each in types)
-        if has_intervals and (self.has_two_indexes or self.how in ("right", "outer")):
+        if self.has_two_indexes and _has_intervals(types):
             return True
         floats = (each for each in types if each.kind in "fc")
         have_one_type = all(map(same_dtype, types, types[len(others) :]))
@@ -246,13 +252,14 @@ class Slicing:
         return sum(int(self._matches(each).sum()) for each in self.slices())
 
     def sample(self) -> Pair | None:
-        """One row for each of the large side's keys, if the two sides' keys differ in type.
+        """One row for each of the large side's keys, if the keys differ in type or are intervals.
 
         Which type pandas then gives a key depends on which rows match, as in this pair.
         """
         ours = self._keys(first := next(self.slices()), self.large)
         theirs = self._keys(self.other, 1 - self.large)
-        if all(map(same_dtype, ours.dtypes, theirs.dtypes)):
+        may_widen = self.how in ("right", "outer") and _has_intervals(ours.dtypes)
+        if all(map(same_dtype, ours.dtypes, theirs.dtypes)) and not may_widen:
             return None
         firsts = pd.concat(map(self._firsts, self.slices()))
         ours = self._keys(firsts := self._firsts(firsts), self.large)
@@ -390,6 +397,10 @@ def _key(frame: Any, label: Any) -> Any:
     if label is INDEX:
         return frame.index
     return frame[label] if label in frame.columns else frame.index.get_level_values(label)
+
+
+def _has_intervals(types: Iterable[Any]) -> bool:
+    return any(isinstance(each, pd.IntervalDtype) for each in types)
 
 
 def _may_change_type(index: Any) -> bool:

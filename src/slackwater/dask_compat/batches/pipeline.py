@@ -91,7 +91,8 @@ class Pipeline:
 
     def _run(self, key: Any, task: Any, values: Values, left: Values, last: Any) -> None:
         if cutter := self.cutters.get(key):
-            with suppress(CannotSliceError):
+            # pandas' tree of intervals has no end if over 100 are equal. Only a slice may build one.
+            with suppress(CannotSliceError, RecursionError):
                 if isinstance(made := cutter(task, values), Source):
                     return self._run_batches(key, made, values, left, last)
                 if made is not NotImplemented:
