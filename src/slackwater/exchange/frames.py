@@ -60,11 +60,21 @@ def cut(
         rows = Rows(len(sent), columns.flatten(sent, by, with_index), np.asarray(sent[by]))
         rows.layout = _with_order(layout, frame, labels)
     if route is not None:
-        rows.note = notes.write(route, layout, labels, frame.index if index == KEPT else None)
-        rows.note_place = note_place
-        if not in_former_way.get():
-            rows.note += pickle.dumps(orders.of_source(route, frame, labels), 5)
+        rows.note, rows.note_place = note_of(frame, by, index, route, layout), note_place
     return _with_meaning(rows, frame)
+
+
+def layout_of(frame: Any, meta: Any, index: int) -> bytes:
+    """Of a flat source that has this one's form and blocks, and no floats row by row."""
+    return _layout(_with_pieces(frame, index, 0), _with_pieces(meta, index, 0), index != DROPPED)
+
+
+def note_of(frame: Any, by: str, index: int, route: notes.Route, layout: bytes) -> bytes:
+    labels = np.asarray(frame[by])
+    note = notes.write(route, layout, labels, frame.index if index == KEPT else None)
+    if in_former_way.get():
+        return note
+    return note + pickle.dumps(orders.of_source(route, frame, labels), 5)
 
 
 def cut_by_digit(
@@ -186,8 +196,12 @@ def join(
     return whole
 
 
+def even_edges(rows: int, count: int) -> Numbers:
+    return np.linspace(0, rows, count + 1).astype(int)
+
+
 def cut_evenly(frame: Any, count: int) -> Rows:
-    ends = pairwise(np.linspace(0, len(frame), count + 1).astype(int))
+    ends = pairwise(even_edges(len(frame), count))
     return pickled(range(count), (frame.iloc[start:end] for start, end in ends))
 
 
@@ -255,8 +269,9 @@ def _in_rows(runs: list[Rows], is_slice: bool) -> set[int] | None:
 
 
 def _has_several_sources(run: Rows) -> bool:
-    """A regrouped piece can have the rows of several."""
-    return bool(np.count_nonzero(run.pieces[1]) > 1 or (run.count and np.ptp(run.sources())))
+    """A regrouped piece can have the rows of several, and a large source has several pieces."""
+    sources, counts = run.pieces
+    return bool(run.count and (np.ptp(sources[counts > 0]) or np.ptp(run.sources())))
 
 
 def _with_pieces(frame: Any, index: int, piece: int) -> Any:

@@ -107,8 +107,14 @@ class Pieces:
 
     def rows(self) -> Words:
         """How many each has."""
+        return self._field(1)
+
+    def sources(self) -> Words:
+        return self._field(0)
+
+    def _field(self, place: int) -> Words:
         lengths = np.full(len(self.starts), _WORD)
-        return Spans(self.data, self.starts + _WORD, lengths).end_to_end().view(np.int64)
+        return Spans(self.data, self.starts + place * _WORD, lengths).end_to_end().view(np.int64)
 
     def runs(self) -> list[Rows]:
         """Their rows, in as few runs as can be."""

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
 from datetime import date
 from functools import cached_property, partial
-from itertools import accumulate, chain, pairwise
+from itertools import chain, pairwise
 from typing import Any
 
 import numpy as np
@@ -56,13 +56,21 @@ class Side:
         self.is_on_disk, self.columns = type(section) is StoredSection, len(meta.columns)
         self.stored_size = 0 if self.is_on_disk else self.size  # in memory
 
-    def _each_run(self) -> Iterator[tuple[Numbers, bool]]:
-        """Of pieces: how many rows each has, and whether they are mixed."""
-        return ((self._rows_of(each), each.are_mixed()) for each in runs_of_pieces(self._section))
-
     @cached_property
     def _runs(self) -> list[tuple[Numbers, bool]]:
-        return list(self._each_run())
+        """Of pieces: how many rows each has, and whether they are mixed."""
+        return [(self._rows_of(each), each.are_mixed()) for each in runs_of_pieces(self._section)]
+
+    @cached_property
+    def _has_several_sources(self) -> bool:
+        """Whose pieces have rows. One that was cut in batches has several."""
+        seen: set[int] = set()
+        for pieces in runs_of_pieces(self._section):
+            counts = self._rows_of(pieces) if self.is_on_disk else self._runs[0][0]
+            seen.update(pieces.sources()[counts > 0].tolist())
+            if len(seen) > 1:
+                return True
+        return False
 
     @cached_property
     def rows(self) -> int:
@@ -122,8 +130,7 @@ class Side:
     def slices(self, rows: int) -> Iterator[Any]:
         """Of about this many rows. A piece is never cut."""
         dtypes, survey = None, self._survey and replace(self._survey, differences=None)
-        counts = (each for each, _ in (self._each_run() if self.is_on_disk else self._runs))
-        are_several = any(each > 1 for each in accumulate(map(np.count_nonzero, counts)))
+        are_several = self._has_several_sources
 
         def batches() -> Iterator[Pieces]:
             for pieces in runs_of_pieces(self._section):

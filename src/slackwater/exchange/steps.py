@@ -15,9 +15,13 @@ from slackwater.exchange.pieces import from_sections, pieces_of, to_block
 from slackwater.exchange.rows import NOTES, ORIGIN, Fixed, MixedOrigins, Origins, Rows, chunks
 from slackwater.serialization import FOLLOWS_FROM_INPUTS, Packed
 
+Divider = Callable[[int, int, int], Packed]  # in place of rows that are too large for memory
 
-def divide(rows: Rows, source: int, count: int, teams: int = 0) -> Packed:
+
+def divide(rows: Rows | Divider, source: int, count: int, teams: int = 0) -> Packed:
     """Makes one source's block: for `count` outputs, or for the teams that they belong to."""
+    if not isinstance(rows, Rows):
+        return rows(source, count, teams)
     labels, rows.source = rows.labels, source
     if rows.count and not 0 <= labels.min() <= labels.max() < count:
         raise ValueError(f"a row is meant for an output that is not one of the {count}")

@@ -62,7 +62,7 @@ def serialize_result(value: Any, dense: bool = False) -> values.Serialized:
 def meaning_of(value: Any, size: int, has_sets: bool = False) -> int:
     """0 if the bytes will do, or nothing better can be had. `size` is about how many there are."""
     kind = type(value)
-    if kind is values.Packed:
+    if kind is values.Packed or kind is values.Streamed:
         return int(value.meaning)
     if kind in values.SCALARS or (kind.__module__ == "numpy" and _is_plain_numpy(value)):
         return 0

@@ -12,8 +12,8 @@ import ctypes
 import functools
 import pickle
 import struct
-from collections.abc import Callable, Collection
-from typing import Any
+from collections.abc import Callable, Collection, Iterator
+from typing import Any, cast
 
 from xxhash import xxh3_64, xxh3_64_intdigest
 
@@ -100,6 +100,16 @@ class Packed(Serialized):
     __slots__ = ()
 
 
+class Streamed(Packed):
+    """One that is too large for memory. Its parts are made as they are taken, and only once."""
+
+    __slots__ = ()
+
+    def __init__(self, parts: Iterator[memoryview], size: int, meaning: int) -> None:
+        super().__init__(cast("list[memoryview]", parts), size)
+        self.meaning = meaning
+
+
 def serialize(
     value: Any, dense: bool = False, first: canonical.Reducer | None = None
 ) -> Serialized:
@@ -117,6 +127,8 @@ def serialize(
         return stored
     if kind is Packed:
         return Serialized(value.parts, value.size)
+    if kind is Streamed:
+        return cast("Streamed", value)
     if kind is Bundle:
         return _assemble(_BUNDLE, [], [serialize(member).parts for member in value])
     if kind is str and len(value) >= _LONG_TEXT and value.isascii():

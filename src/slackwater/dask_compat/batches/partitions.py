@@ -9,6 +9,7 @@ from __future__ import annotations
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
@@ -290,9 +291,12 @@ class Spooled(Partition):
 
     def in_runs_of(self, rows: int) -> Iterator[Any]:
         """Batches of exactly this many rows, but for the last. Their indexes have no spacing."""
-        spacing, batches = Spacing(), self._read()
+        return self.slices([*range(0, len(self), rows), len(self)], keeps_range=False)
+
+    def slices(self, edges: Iterable[int], keeps_range: bool = True) -> Iterator[Any]:
+        """From the first row on. None is empty, and times lose their `freq`."""
+        batches = self._read()
         left: list[Any] = []
-        spacing.is_even = False
 
         def pieces(count: int) -> Iterator[Any]:
             while count:
@@ -302,9 +306,12 @@ class Spooled(Partition):
                 yield (batch := batch.iloc[:count])
                 count -= len(batch)
 
-        for start in range(0, len(self), rows):
-            count = min(rows, len(self) - start)
-            yield self._joined(pieces(count), count, spacing)
+        for start, stop in pairwise(edges):
+            spacing = Spacing()
+            spacing.is_even = keeps_range and self.spacing.is_range
+            if spacing.is_even:
+                spacing.add(self.spacing.as_range(None)[start:stop])
+            yield self._joined(pieces(stop - start), stop - start, spacing)
 
     def _labelled(self, batch: Any) -> Any:
         if self.spacing.is_even:

@@ -12,6 +12,7 @@ from operator import attrgetter
 from typing import Any
 
 import pandas as pd
+from dask.task_spec import Task, TaskRef
 
 from slackwater.dask_compat.batches.buckets import too_large
 from slackwater.dask_compat.batches.partitions import (
@@ -27,6 +28,7 @@ from slackwater.dask_compat.batches.partitions import (
     index_of,
     whole_of,
 )
+from slackwater.dask_compat.marks import same
 from slackwater.exchange import sharing
 from slackwater.exchange.notes import is_spaced
 from slackwater.exchange.slices import CannotSliceError, Side
@@ -49,6 +51,7 @@ class Labels(IntEnum):
     KEPT = 0
     NUMBERED = 1  # from 0
     REPLACED = 2  # by columns
+    HASHED = 3  # and kept. So are the columns in its second argument, of which none may be objects
 
 
 @dataclass(slots=True, eq=False)
@@ -167,6 +170,14 @@ def taken(argument: Any) -> Any:
     return argument.take() if type(argument) is Handed else argument
 
 
+def spooled_if_large(argument: Any) -> Any:
+    """A frame or a `Spooled`, likewise."""
+    if not isinstance(rows := taken(argument), File):
+        return rows
+    steps = {"spooled": Task("spooled", same, TaskRef("read"))}
+    return Pipeline(["read"], steps, {"spooled": Labels.KEPT}, {}, may_spool=True).run((rows,))
+
+
 class _UnlikeError(Exception):
     """A step's batches would not add up to its whole, so it must run on that."""
 
@@ -242,6 +253,8 @@ class _Pass:
         self._counts[key] += len(value)
         if self._labels[key] is Labels.NUMBERED:
             value.index = pd.RangeIndex(start, start + len(value))
+        if self._labels[key] is Labels.HASHED and _hashes_objects(self._steps[key], value):
+            raise _UnlikeError(key)
         index = index_of(value)
         if len(index) > 1 and not is_spaced(index):
             self._may_be_ranges.discard(key)
@@ -282,6 +295,13 @@ def _is_steady(rows: Spooled) -> bool:
     if not rows.is_on_disk or isinstance(rows.sample, pd.Index):
         return False
     return bool(rows.sample.index.dtype != object) and not rows.spacing.has_freq
+
+
+def _hashes_objects(task: Any, frame: Any) -> bool:
+    """Equal ones, such as 1 and 1.0, get the hash of the first. One tuple makes all of them text."""
+    keys = task.args[1]
+    chosen = frame.columns.isin(keys() if isinstance(keys, Task) else keys)
+    return object in [frame.index.dtype, *frame.dtypes[chosen]]
 
 
 def _has_floats_together(value: Any) -> bool:

@@ -57,17 +57,21 @@ class Pipelines:
     """Those of a graph's expressions, or of a fused one's.
 
     Each of the `shuffles` is given with the name of its unopened outputs. The expressions that are
-    `taken` have other layers.
+    `taken` have other layers, and `sinks` are exchanges whose sources may be left spooled.
     """
 
     def __init__(
-        self, exprs: list[Any], shuffles: dict[str, str], taken: Container[str] = ()
+        self,
+        exprs: list[Any],
+        shuffles: dict[str, str],
+        taken: Container[str] = (),
+        sinks: Container[str] = (),
     ) -> None:
         self.sides: set[str] = set()  # the names of the shuffles that are taken unopened
-        self._shuffles, self._users = shuffles, users_of(exprs)
+        self._shuffles, self._users, self._sinks = shuffles, users_of(exprs), sinks
         self._plans: dict[str, _Plan] = {}  # by the name of each member
         self._fused: dict[str, Pipelines] = {}
-        self._renamed: dict[str, str] = {}  # partitions that may not be frames need other keys
+        self.renamed: dict[str, str] = {}  # partitions that may not be frames need other keys
         self._pipelines: dict[str, tuple[Pipeline, list[Any]]] = {}  # see `_pipeline`
         self._inside: set[str] = set()  # the names of the expressions that have no tasks
         by_name = {each._name: each for each in exprs}
@@ -94,7 +98,7 @@ class Pipelines:
 
     def _is_changed(self, expr: Any) -> bool:
         is_ours = expr._name in self._plans or expr._name in self._fused
-        return is_ours or (type(expr) is ToParquetData and expr.frame._name in self._renamed)
+        return is_ours or (type(expr) is ToParquetData and expr.frame._name in self.renamed)
 
     def _tasks(self, expr: Any, at: Any) -> Iterator[Any]:
         key = expr._name, at
@@ -105,7 +109,7 @@ class Pipelines:
             tasks = (t for e in members for t in inner._tasks(e, at if e.npartitions > 1 else 0))
             yield fused(tasks, key)
         elif self._is_changed(expr):
-            writer, taken = task_of(expr, at), TaskRef((self._renamed[expr.frame._name], at))
+            writer, taken = task_of(expr, at), TaskRef((self.renamed[expr.frame._name], at))
             writer.func.engine = Engine
             yield Task(key, writer.func, taken, *writer.args[1:])
         else:
@@ -113,7 +117,7 @@ class Pipelines:
 
     def _planned(self, plan: _Plan, expr: Any, at: Any) -> Iterator[Any]:
         source, first = plan.members[0], plan.results[0]._name
-        name = self._renamed.get(expr._name, expr._name)
+        name = self.renamed.get(expr._name, expr._name)
         if len(plan.results) > 1:
             name = _other_name(first, *(each._name for each in plan.results))
             place = [each._name for each in plan.results].index(expr._name)
@@ -146,7 +150,7 @@ class Pipelines:
         source, *members = plan.members
         tasks: dict[Any, Any] = {}
         cutters: dict[Any, Cutter | None] = {}
-        names = {e._name: self._renamed.get(e._name, e._name) for e in source.dependencies()}
+        names = {e._name: self.renamed.get(e._name, e._name) for e in source.dependencies()}
         shared = {each._name for each in source.dependencies() if each.npartitions == 1}
         if plan.reading:
             names[source._name] = _other_name(source._name)
@@ -158,7 +162,7 @@ class Pipelines:
                 names[self._shuffles[name] if name == source._name else name] = self._shuffles[name]
         for each in members:
             key = each._name, 0
-            tasks[key], cutters[key] = each._task(key, 0), cutter_of(each)
+            tasks[key], cutters[key] = steps.task_for(each, key), cutter_of(each)
         if len(plan.results) > 1:
             tasks["results"] = List(*(TaskRef((each._name, 0)) for each in plan.results))
         taken = {key for task in tasks.values() for key in task.dependencies} - tasks.keys()
@@ -176,8 +180,8 @@ class Pipelines:
             tasks,
             {key: each for key, each in labels.items() if each is not None},
             {key: each for key, each in cutters.items() if each is not None},
-            may_spool=last in self._renamed,
-            is_written=last in self._renamed and type(self._users[last][0]) is ToParquetData,
+            may_spool=last in self.renamed,
+            is_written=last in self.renamed and type(self._users[last][0]) is ToParquetData,
             light=tuple((each._name, 0) for each in members if type(each) in steps.LIGHT),
             splits=(source._name, 0) if plan.reading and any(map(steps.splits, members)) else None,
         )
@@ -230,7 +234,7 @@ class Pipelines:
         self._inside -= {each._name for each in results}
         self.sides.update([each.frame._name for each in plan.sides], [expr._name] * is_shuffle)
         if may_spool:
-            self._renamed[last._name] = _other_name(last._name, self._shuffles.get(expr._name, ""))
+            self.renamed[last._name] = _other_name(last._name, self._shuffles.get(expr._name, ""))
 
     def _is_only_for(self, expr: Any, user: Any) -> bool:
         return all(each._name == user._name for each in self._users[expr._name])
@@ -238,6 +242,8 @@ class Pipelines:
     def _takes_spooled(self, user: Any, expr: Any) -> bool:
         if type(user) is ToParquetData:
             return user.engine is ArrowDatasetEngine and not user.partition_on
+        if user._name in self._sinks:
+            return True
         is_merged = type(user) is BlockwiseMerge and _has_cutter(user)
         return is_merged and user.npartitions == expr.npartitions
 
@@ -274,7 +280,7 @@ class Pipelines:
             if labels is not None or (not is_total(expr) and cutter_of(expr)):
                 if isinstance(expr, _expr.Filter):
                     latest = f"where {getattr(expr.predicate, '_name', expr._name)}"
-                elif labels is not Labels.KEPT or isinstance(expr, steps.FILTERS):
+                elif labels not in (Labels.KEPT, Labels.HASHED) or isinstance(expr, steps.FILTERS):
                     latest = expr._name
                 rows[expr._name] = latest
                 waiting += self._users[expr._name]

@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 import pandas as pd
 from dask.dataframe.dask_expr import _accessor, _expr, _shuffle
+from dask.task_spec import Task
 from pandas.api.types import is_scalar
 from pandas.core.computation import expressions
 
@@ -48,13 +49,29 @@ def labels_of(expr: Any) -> Labels | None:
         is_usual = are_columns(expr.other, expr.frame) and not expr.append
         has_objects = object in list(labels_in(expr._meta.index).dtypes)
         return Labels.REPLACED if is_usual and not has_objects else None
+    if kind is _shuffle.AssignPartitioningIndex:
+        return Labels.HASHED if type(expr.partitioning_index) is list else None
     return Labels.KEPT if _is_by_row(expr) else None
+
+
+def task_for(expr: Any, key: Any) -> Any:
+    task = expr._task(key, 0)
+    if type(expr) is _shuffle._SetPartitionsPreSetIndex:
+        return Task(key, as_column, task.func, *task.args, **task.kwargs)
+    return task
+
+
+def as_column(function: Any, keys: Any, *args: Any, **kwargs: Any) -> Any:
+    """A sort's outputs, which Dask leaves as an array until it assigns them."""
+    return pd.Series(function(keys, *args, **kwargs), keys.index, copy=False)
 
 
 def _is_by_row(expr: Any) -> bool:
     kind: Any = type(expr)
     if kind is _expr.Index:
         return True
+    if kind is _shuffle._SetPartitionsPreSetIndex:
+        return type(expr.frame._meta) is pd.Series
     if {*_BY_ROW, *_SOMETIMES}.isdisjoint(kind.__mro__):
         return False
     if not isinstance(expr._meta, pd.DataFrame | pd.Series):

@@ -10,7 +10,7 @@ from collections.abc import Hashable
 from importlib import import_module
 from itertools import accumulate, chain, pairwise
 from operator import getitem
-from typing import Any
+from typing import Any, NamedTuple
 
 from dask._expr import Expr, HLGExpr
 from dask.task_spec import Alias, DataNode, List, Task, TaskRef
@@ -36,6 +36,13 @@ _SHUFFLES = ("SimpleShuffle", "TaskShuffle", "DiskShuffle")
 _REPARTITIONS = ("RepartitionToMore", "RepartitionSize")
 _SIDE = "side-"  # before the name of a shuffle whose outputs are left unopened
 _NO_INDEX = "rows-"  # before the name of an expression whose partitions lack their real index
+
+
+class _Sources(NamedTuple):
+    """The frames whose partitions an exchange takes in another form, by their names."""
+
+    files: Parts
+    spooled: dict[str, str]  # the name of those that may be had in batches
 
 
 def install(package: Any) -> None:
@@ -100,24 +107,35 @@ def _layers(top: Any) -> Layer:
     )
     sliced = (name for name, each in shuffles.items() if _can_be_sliced(each, name in bare))
     files = Files(exprs, [shuffles[name] for name in bare & shuffles.keys()])
-    pipelines = Pipelines(exprs, {e: _side(e, e in bare) for e in sliced}, files.layers)
+    sinks = {each._name for each in exprs if _takes_batches(each, each._name in bare)}
+    pipelines = Pipelines(exprs, {e: _side(e, e in bare) for e in sliced}, files.layers, sinks)
+    sources = _Sources(files.parts, pipelines.renamed)
     graph: Layer = {}
     for expr in exprs:
         name, kind = expr._name, type(expr).__name__
         if name in files.layers:
             graph.update(files.layers[name])
         elif name in pipelines.sides:
-            graph.update(_unopened(expr, name in bare, files.parts))
+            graph.update(_unopened(expr, name in bare, sources))
         elif name in shuffles:
             is_direct = _is_direct(expr, name in bare)
-            graph.update(_direct(expr, name in bare, files.parts) if is_direct else _staged(expr))
+            graph.update(_direct(expr, name in bare, sources) if is_direct else _staged(expr))
         elif kind in _REPARTITIONS:
-            graph.update(_with_splits_exchanged(expr._layer()))
+            graph.update(
+                _with_splits_exchanged(expr._layer(), sources.spooled.get(expr.frame._name))
+            )
         elif bare and any(each._name in bare for each in pipelines.inputs_of(expr)):
             graph.update(_on_bare(key, task, bare) for key, task in pipelines.layer(expr).items())
         elif kind != "_ExprSequence":  # whose layer is its operands' again
             graph.update(pipelines.layer(expr))
     return graph
+
+
+def _takes_batches(expr: Any, is_bare: bool) -> bool:
+    if type(expr).__name__ in _SHUFFLES:
+        return _is_direct(expr, is_bare) and not _has_unknown_categories(expr.frame._meta)
+    is_split = type(expr).__name__ in _REPARTITIONS and min(expr._nsplits) > 1
+    return is_split and expr.frame.ndim > 0 and hasattr(expr.frame._meta, "iloc")
 
 
 def _can_be_sliced(shuffle: Any, is_bare: bool) -> bool:
@@ -130,10 +148,10 @@ def _side(name: str, is_bare: bool) -> str:
     return _SIDE + _NO_INDEX * is_bare + name
 
 
-def _unopened(shuffle: Any, is_bare: bool, files: Parts) -> Layer:
+def _unopened(shuffle: Any, is_bare: bool, sources: _Sources) -> Layer:
     from slackwater.exchange.slices import Side
 
-    layer = _direct(shuffle, is_bare, files)
+    layer = _direct(shuffle, is_bare, sources)
     name = shuffle._name
     for place in each_of(shuffle.npartitions):
         arguments = layer.pop((_NO_INDEX * is_bare + name, place)).args
@@ -142,10 +160,11 @@ def _unopened(shuffle: Any, is_bare: bool, files: Parts) -> Layer:
     return layer
 
 
-def _with_splits_exchanged(layer: Layer) -> Layer:
+def _with_splits_exchanged(layer: Layer, spooled: str | None) -> Layer:
     """Dask stores a partition's pieces as one dict, which each piece's task would load whole."""
     from dask.dataframe.core import split_evenly
 
+    from slackwater.dask_compat.batches.shuffles import split_source
     from slackwater.exchange import frames
 
     calls = {key: task for key, task in layer.items() if type(task) is tuple}
@@ -156,6 +175,8 @@ def _with_splits_exchanged(layer: Layer) -> Layer:
     for split, pieces in joins.items():
         _, source, count = layer.pop(split)
         cut = Task(None, frames.cut_evenly, TaskRef(source), int(count))
+        if spooled:
+            cut = Task(None, split_source, TaskRef((spooled, source[1])), int(count))
         layer |= declare("{}-{}".format(*split), [cut], pieces, int(count))
     return layer
 
@@ -251,7 +272,8 @@ def _ignores_index(shuffle: Any) -> bool:
     return bool(shuffle.ignore_index) and type(shuffle).__name__ != "DiskShuffle"
 
 
-def _direct(shuffle: Any, is_bare: bool, files: Parts) -> Layer:
+def _direct(shuffle: Any, is_bare: bool, forms: _Sources) -> Layer:
+    from slackwater.dask_compat.batches.shuffles import cut_source
     from slackwater.exchange import frames, notes, summaries, surveys
 
     name = _NO_INDEX * is_bare + shuffle._name
@@ -266,6 +288,7 @@ def _direct(shuffle: Any, is_bare: bool, files: Parts) -> Layer:
     wanted = [int(each) for each in shuffle._partitions]
     only = wanted if len(set(wanted)) < count else None
     layer: Layer = {}
+    files, spooled = forms.files, forms.spooled.get(shuffle.frame._name)
     parts = _parts_of_sources(shuffle, is_bare, files)
     bounds = list(accumulate(map(len, parts), initial=0))
     is_one_step = stages == 1 and (bounds[-1] == sources or shuffle.frame._name in files)
@@ -281,12 +304,13 @@ def _direct(shuffle: Any, is_bare: bool, files: Parts) -> Layer:
     for at in each_of(bounds[-1]):
         noted = (None,) if is_one_step else (route, item(span_of, at))
         given = by, meta, index, item(pieces, at), only, item(counts, at), *noted
-        part = TaskRef((names[0], *(item(each, at) for each in places)))
-        cuts[at] = Task(None, *_cutting(frames.cut_encoded, unknown), part, *given)
+        part = TaskRef((spooled or names[0], *(item(each, at) for each in places)))
+        cutter = cut_source if spooled else frames.cut_encoded
+        cuts[at] = Task(None, *_cutting(cutter, unknown), part, *given)
     label = name
-    if shuffle.frame._name in files:
+    if spooled or shuffle.frame._name in files:
         kind, _, token = name.rpartition("-")
-        label = f"{kind}-{tokenize(token, 'by file')}"
+        label = f"{kind}-{tokenize(token, spooled or 'by file')}"
     survey = None if is_one_step else TaskRef((f"survey-{label}", 0))
     joins: dict[Any, tuple[Any, ...]] = {}
     for place in (each_of if len(set(wanted)) == len(wanted) else range)(len(wanted)):

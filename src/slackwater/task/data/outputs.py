@@ -9,6 +9,7 @@ import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
+from itertools import chain
 from typing import Any, BinaryIO, NoReturn
 
 from xxhash import xxh3_64, xxh3_64_intdigest
@@ -183,7 +184,7 @@ class SpillFile:
 
     def _stream(self, descriptor: int, offset: int, result: Serialized) -> None:
         bounce, filled = memoryview(self._bounce), 0
-        for part in (*result.parts, memoryview(bytes(-result.size % PAGE))):
+        for part in chain(result.parts, [memoryview(bytes(-result.size % PAGE))]):
             while part:
                 size = min(len(part), len(bounce) - filled)
                 bounce[filled : filled + size], part = part[:size], part[size:]
