@@ -43,7 +43,7 @@ class StoredSection:
         return self._checked(sections)
 
     def runs(self) -> Iterator[memoryview]:
-        """Some sections at a time, in the order of their sources. A long one is cut into several."""
+        """Some sections at a time, in the order of their sources. A long one is cut up."""
         run, size = [], 0
         for span in self._spans:
             run.append(span)

@@ -94,7 +94,7 @@ class Pipeline:
 
     def _run(self, key: Any, task: Any, values: Values, left: Values, last: Any) -> None:
         if cutter := self.cutters.get(key):
-            # pandas' tree of intervals has no end if over 100 are equal. Only a slice may build one.
+            # pandas' tree of intervals has no end if over 100 are equal. A slice may build one.
             with suppress(CannotSliceError, RecursionError):
                 if isinstance(made := cutter(task, values), Source):
                     return self._run_batches(key, made, values, left, last)
@@ -298,7 +298,7 @@ def _is_steady(rows: Spooled) -> bool:
 
 
 def _hashes_objects(task: Any, frame: Any) -> bool:
-    """Equal ones, such as 1 and 1.0, get the hash of the first. One tuple makes all of them text."""
+    """Equal ones, such as 1 and 1.0, get the hash of the first. A tuple makes them all text."""
     keys = task.args[1]
     chosen = frame.columns.isin(keys() if isinstance(keys, Task) else keys)
     return object in [frame.index.dtype, *frame.dtypes[chosen]]
