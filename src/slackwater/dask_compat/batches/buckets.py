@@ -4,13 +4,14 @@ from __future__ import annotations
 
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import islice, pairwise
+from itertools import groupby, islice, pairwise
 from typing import Any
 
 import numpy as np
 import pandas as pd
 
 from slackwater.dask_compat.batches import sizes
+from slackwater.dask_compat.batches.coding import Coder
 from slackwater.dask_compat.batches.partitions import Spacing, Spooled
 from slackwater.dask_compat.batches.spool import Spool
 from slackwater.exchange import sharing
@@ -44,11 +45,14 @@ class Buckets:
     """Each row has a number, which stays with it. A bucket's rows keep their order."""
 
     def __init__(self) -> None:
-        self._spool = Spool()
+        self._spool, self._coder = Spool(), Coder()
         self._pieces: dict[int, list[int]] = defaultdict(list)
 
     def add(self, frame: Any, numbers: Numbers, buckets: Numbers) -> None:
-        """The frame's columns must have the same types each time."""
+        if self._coder.takes(frame):
+            for bucket, section in self._coder.sections(frame, buckets, numbers):
+                self._pieces[bucket].append(self._spool.add(section))
+            return
         if (buckets[1:] < buckets[:-1]).any():
             order = np.argsort(buckets.astype(np.min_scalar_type(buckets.max())), kind="stable")
             frame, numbers = frame.take(order), numbers[order]
@@ -67,10 +71,16 @@ class Buckets:
         lists = [self._pieces[each] for each in self.used]
         pieces = self._spool.read(number for each in lists for number in each)
         for each in lists:
-            yield _joined(*zip(*islice(pieces, len(each)), strict=True))
+            yield _joined(*zip(*self._opened(islice(pieces, len(each))), strict=True))
+
+    def _opened(self, pieces: Iterator[Any]) -> Iterator[tuple[Any, Numbers]]:
+        for kind, alike in groupby(pieces, type):
+            yield from alike if kind is tuple else self._coder.opened([*alike], has_numbers=True)
 
 
 def _joined(frames: Any, numbers: Any) -> tuple[Any, Numbers]:
+    if len(frames) == 1:
+        return frames[0], numbers[0]
     return pd.concat(frames), np.concatenate(numbers)
 
 

@@ -210,9 +210,14 @@ class _Totals(Source):
     def batches(self) -> Iterator[Any]:
         for frame in self._flat_batches():
             arrays = [frame[each].array for each in self._levels]
-            index = pd.MultiIndex.from_arrays(arrays) if len(arrays) > 1 else pd.Index(arrays[0])
+            index = self._with_levels(arrays) if len(arrays) > 1 else pd.Index(arrays[0])
             totals = sharing.arranged(frame.iloc[:, len(arrays) :], *self._layout)
             yield _like(self._result, totals, index.set_names(self._like.index.names))
+
+    def _with_levels(self, arrays: list[Any]) -> Any:
+        found = (pd.Index(each).factorize(not self.has_levels_in_order) for each in arrays)
+        codes, levels = zip(*found, strict=True)
+        return pd.MultiIndex(levels, codes, verify_integrity=False)
 
     def doubled(self, batch: Any) -> Any:
         return twice(batch, self._layout[1])

@@ -16,6 +16,7 @@ import numpy as np
 import pandas as pd
 
 from slackwater.dask_compat.batches import sizes
+from slackwater.dask_compat.batches.coding import Coder
 from slackwater.dask_compat.batches.spool import Spool
 from slackwater.exchange import sharing
 from slackwater.exchange.columns import same_dtype
@@ -209,6 +210,7 @@ class Spooled(Partition):
         self.in_rows: set[int] = set()
         self.counts: list[int] = []  # of the batches that have rows
         self._spool, self._numbers = Spool(), list[int]()
+        self._coders = Coder(with_index=False), Coder(with_index=True)
         self._levels: Any = None  # an index with the latest
         self._layouts: list[tuple[Any, sharing.Groups]] = []  # the distinct ones
 
@@ -217,9 +219,10 @@ class Spooled(Partition):
         if self.sample is None or (len(batch) and not self.counts):
             self.sample = first_row(batch)
         if len(batch):
+            before = self._spool.size
             if self._again is None:
                 self._store(batch)
-            self.size = self.size + sizes.bytes_of(batch) if self._again else self._spool.size
+            self.size += max(sizes.bytes_of(batch), self._spool.size - before)
             self.counts.append(len(batch))
         if batch.ndim == 2 and shows_layout:
             groups = sharing.groups_of(batch)
@@ -234,7 +237,8 @@ class Spooled(Partition):
 
     @property
     def is_on_disk(self) -> bool:
-        return self._spool.is_on_disk or self._again is not None
+        """Or it would be, if it were stored plainly."""
+        return self.size > sizes.held_bytes() or self._again is not None
 
     @property
     def is_cheap(self) -> bool:  # type: ignore[override]
@@ -252,7 +256,10 @@ class Spooled(Partition):
                 self._levels = index[:0]
                 self._numbers.append(self._spool.add(_Levels(self._levels)))
             batch, codes = batch.reset_index(drop=True), list(index.codes)
-        self._numbers.append(self._spool.add((batch, codes)))
+        spaced = index_of(batch) if is_spaced(index_of(batch)) else None
+        if (coder := self._coders[spaced is None]).takes(batch):
+            ((_, batch),) = coder.sections(batch)
+        self._numbers.append(self._spool.add((batch, spaced, codes)))
 
     def _read(self) -> Iterator[Any]:
         if self._again:
@@ -262,7 +269,10 @@ class Spooled(Partition):
             if type(stored) is _Levels:
                 like = stored.index
                 continue
-            batch, codes = stored
+            batch, spaced, codes = stored
+            if type(batch) is np.ndarray:
+                ((batch, _),) = self._coders[spaced is None].opened([batch])
+                batch.index = batch.index if spaced is None else spaced
             yield batch if like is None else batch.set_axis(_with_codes(like, codes))
 
     @property
