@@ -41,6 +41,18 @@ def test_a_partition_that_fills_most_of_the_cap_is_written(client, tmp_path, is_
     pd.testing.assert_frame_equal(got, expected.reset_index(drop=True), check_exact=True)
 
 
+def test_files_that_fill_most_of_the_cap_are_shuffled(client, tmp_path):
+    texts = pd.array([f"{at} " * 200 for at in range(100, 150)], "string")
+    for at in range(2):
+        numbers = np.arange(300_000) + at * 300_000
+        frame = pd.DataFrame({"n": numbers, "text": texts.take(numbers % len(texts))})
+        frame.to_parquet(tmp_path / f"{at}.parquet")
+    with client.as_current():
+        shuffled = dd.read_parquet(tmp_path).shuffle("n", npartitions=12)
+        found = shuffled.map_partitions(lambda e: e.n[e.text == texts.take(e.n % 50)]).compute()
+    assert np.array_equal(np.sort(found), np.arange(600_000))
+
+
 def section(source, size):
     contents = source.to_bytes(8, "little") + os.urandom(size)
     return FRAME.pack(len(contents), xxh3_64_intdigest(contents)) + contents

@@ -74,8 +74,9 @@ class Buckets:
             yield _joined(*zip(*self._opened(islice(pieces, len(each))), strict=True))
 
     def _opened(self, pieces: Iterator[Any]) -> Iterator[tuple[Any, Numbers]]:
-        for kind, alike in groupby(pieces, type):
-            yield from alike if kind is tuple else self._coder.opened([*alike], has_numbers=True)
+        for kind, group in groupby(pieces, type):
+            alike = list(group)
+            yield from alike if kind is tuple else self._coder.opened(alike, has_numbers=True)
 
 
 def _joined(frames: Any, numbers: Any) -> tuple[Any, Numbers]:

@@ -52,5 +52,6 @@ class Coder:
     def opened(self, sections: list[Any], has_numbers: bool = False) -> Iterator[tuple[Any, Any]]:
         """A frame for each run of them that has the same types, with its rows' numbers."""
         for run in from_sections(np.concatenate(sections) if sections[1:] else sections[0]):
-            numbers = run.columns.pop().view(np.int64) if has_numbers else None
+            last: Any = run.columns.pop() if has_numbers else None
+            numbers = last and last.view(np.int64)
             yield columns.rebuild(run, None, self._form, self._with_index, 0, False, ()), numbers
