@@ -2,6 +2,7 @@
 
 import random
 
+import dask
 import dask.dataframe as dd
 import pandas as pd
 import pyarrow as pa
@@ -48,3 +49,11 @@ def test_batches_of_text_are_as_long_whatever_ends_its_lines(end, tmp_path, monk
 def test_a_reduction_whose_first_step_has_no_meta(method):
     frame = dd.from_pandas(pd.DataFrame({"k": [0, 1] * 6, "x": range(12), "y": [1, 5, 2] * 4}), 3)
     check(getattr(frame.groupby("k"), method), describe_frame, all_hops=[1])
+
+
+def test_many_files_through_arrows_file_system(tmp_path, client):
+    for at in range(20):
+        pd.DataFrame({"n": [at, 1]}).to_parquet(tmp_path / f"{at:02}.parquet")
+    with dask.config.set(scheduler=client):
+        got = dask.compute(*dd.read_parquet(str(tmp_path), filesystem="arrow").to_delayed())
+    assert sorted(each.n.tolist() for each in got) == [[at, 1] for at in range(20)]

@@ -145,6 +145,8 @@ def item(values: Sequence[Any], at: Any) -> Any:
     if type(at) is not Each:
         return values[at]
     is_all = type(at.values) is range and at.values == range(len(values))
+    if isinstance(values, np.ndarray) and values.dtype.kind not in "iu":
+        is_all = False  # `Each` takes an array for numbers of tasks
     return Each(values if is_all else [values[each] for each in at.values])
 
 
