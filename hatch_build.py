@@ -1,4 +1,7 @@
-"""Compiles the native libraries into the wheel. With no C compiler, pip fetches Zig's."""
+"""Compiles the native libraries into the wheel. With no C compiler, pip fetches Zig's.
+
+Other systems than Linux get a wheel without them, which is enough for a client.
+"""
 
 import platform
 import re
@@ -14,9 +17,11 @@ OLDEST_GLIBC = 28  # 2.28, as in RHEL 8
 
 class NativeLibraries(BuildHookInterface):
     def dependencies(self):
-        return [] if shutil.which("cc") else ["ziglang"]
+        return [] if shutil.which("cc") or sys.platform != "linux" else ["ziglang"]
 
     def initialize(self, version, build_data):
+        if sys.platform != "linux":
+            return
         build = runpy.run_path(str(Path(self.root, "src/slackwater/system/build.py")))
         machine, glibc = platform.machine(), OLDEST_GLIBC
         # With no target, Zig compiles for this machine's own CPU.

@@ -15,8 +15,8 @@ from faults.plan import ETCD, SCHEDULER, Fault
 from faults.record import Record
 from faults.router import ETCD_PEER_PORT, Router
 from faults.witness import Witness
+from slackwater.cli import vacancy
 from slackwater.config.limits import MIB
-from slackwater.runtime.scheduler.failover import vacancy
 
 SMALL_DISK_BYTES = 256 * MIB  # of a state disk that is to be filled
 TAKEOVER_SECONDS = 15.0  # from the loss of a protected leader to the next acknowledgement

@@ -7,6 +7,7 @@ import importlib
 from typing import TYPE_CHECKING, Any
 
 from slackwater import bridge, unsupported
+from slackwater.system.portable import IS_LINUX
 
 __version__ = "0.5.0"
 
@@ -53,7 +54,7 @@ _HOMES = {
     **dict.fromkeys(__all__, "slackwater.client"),
     **dict.fromkeys(("WorkerPlugin", "get_worker", "rejoin", "secede"), "slackwater.task.worker"),
     "ClassChanged": "slackwater.serialization",
-    "SLURMCluster": "slackwater.client.slurm_cluster",
+    "SLURMCluster": "slackwater.client." + ("slurm_cluster" if IS_LINUX else "elsewhere"),
     # Dask's own versions of these only pass things on to the client, which ours all do.
     **dict.fromkeys(("TimeoutError", "print"), "builtins"),
     "warn": "warnings",

@@ -290,6 +290,7 @@ def test_ctrl_c_releases_a_get(scheduler, client):
         client.get({"x": (neg, 1)}, "x")
     signal.signal(signal.SIGINT, previous)
     assert scheduler.expect(Collect).keys == []
+    assert scheduler.expect(Ask).verb == "cancel_job"
     assert len(scheduler.expect(Release).keys) == 1
 
 

@@ -3,7 +3,7 @@
 import pytest
 import uvloop
 
-from slackwater.runtime.scheduler.failover.vacancy import ask
+from slackwater.cli.vacancy import ask
 from tests.cluster.fleet import TOKEN
 
 

@@ -10,6 +10,7 @@ from dask.task_spec import Task, TaskRef
 
 from slackwater.config.limits import GIB
 from slackwater.dask_compat.legacy import modernise
+from slackwater.graph import native
 from slackwater.graph.topology import Topology
 
 
@@ -76,3 +77,12 @@ def test_random_tuples_become_the_tasks_that_python_would_make():
     for node, legacy in zip(Topology(graph, [*calls], {}).nodes, calls.values(), strict=False):
         assert repr(node.__getstate__()[2:]) == repr(modernise(legacy, graph).__getstate__()[2:])
         assert node.dependencies == modernise(legacy, graph).dependencies
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_client_without_the_native_library_gets_the_same_answers(machine, seed, monkeypatch):
+    monkeypatch.setattr(native, "library", lambda: None)
+    monkeypatch.setattr(native, "builtin", native.builtin.__wrapped__)
+    graph, keys = random_graph(seed)
+    machine.room = 1, GIB
+    assert machine.get(graph, keys) == one_by_one(graph, keys)

@@ -14,12 +14,14 @@ from slackwater.cli.parser import build_parser
 from slackwater.config.settings import SettingError
 from slackwater.deploy.outcome import Outcome
 from slackwater.runtime import StartError
+from slackwater.system.portable import IS_LINUX, NEEDS_LINUX
 
 # Commands that read their own arguments.
 DELEGATED = {
     "demo": "slackwater.bench.demo",
     "run-etcd": "slackwater.cli.standbys",
 }
+LINUX_ONLY = ("scheduler", "worker", "nodes", "up", "backup", *DELEGATED)
 BAD_SETUP, FAILED, INTERRUPTED = 2, 1, 130
 
 
@@ -35,6 +37,8 @@ def main(argv: Sequence[str] | None = None) -> int:
         sys.stdout.reconfigure(errors="backslashreplace")
     outcome_file, is_server = None, False
     try:
+        if arguments and arguments[0] in LINUX_ONLY and not IS_LINUX:
+            raise StartError(NEEDS_LINUX.format(f"`slackwater {arguments[0]}`"))
         if arguments and arguments[0] in DELEGATED:
             return int(importlib.import_module(DELEGATED[arguments[0]]).main(arguments[1:]))
         options = build_parser().parse_args(arguments)

@@ -16,7 +16,7 @@ import msgspec
 from slackwater.cli import CommandError
 from slackwater.cli.questions import connected, printed_as_json
 from slackwater.client import Client
-from slackwater.client.driver import ask
+from slackwater.client.scripts import ask
 from slackwater.config.settings import SettingError
 from slackwater.deploy.sources import parse_seconds
 from slackwater.observe.text import printable, seconds_text, table_text

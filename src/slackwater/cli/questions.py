@@ -18,8 +18,8 @@ from slackwater.cli.locate import scheduler_address
 from slackwater.cli.vacancy import why_none_leads
 from slackwater.client import Client
 from slackwater.client.connection import VersionMismatchWarning
-from slackwater.client.driver import running_scripts
 from slackwater.client.errors import ClusterError
+from slackwater.client.scripts import running_scripts
 from slackwater.config.settings import SettingError
 from slackwater.deploy.sources import parse_size
 from slackwater.net.tokens import new_ticket

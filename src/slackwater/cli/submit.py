@@ -17,8 +17,8 @@ from slackwater.cli.jobs import typed, wait
 from slackwater.cli.questions import connected, printed_as_json
 from slackwater.client import Client, work
 from slackwater.client.archives import Archive
-from slackwater.client.driver import WORKING_FOLDER, Program, ask, run_script
 from slackwater.client.errors import ClusterError
+from slackwater.client.scripts import RUN_SCRIPT, WORKING_FOLDER, Program, ask
 from slackwater.client.spans import checked_name, span
 from slackwater.config.limits import MAX_FILE_BYTES, MIB, SCRIPT_PLACES
 from slackwater.config.settings import SettingError, WorkerSettings
@@ -53,7 +53,7 @@ def submit(options: argparse.Namespace) -> int:
 
     def send(client: Client) -> Any:
         with client.job_environment(variables, packages), span(name):
-            [driver] = work.submit_calls(client, run_script, [("script", (*program,), {})], placing)
+            [driver] = work.submit_calls(client, RUN_SCRIPT, [("script", (*program,), {})], placing)
         adopt = steps.Adopt(driver.id, secrets.randbits(62), id, digest, options.restarts)
         try:
             return ask(client, adopt)
@@ -86,7 +86,9 @@ def _program(options: argparse.Namespace) -> Program:
         if (whole := Path(os.path.abspath(path))).is_relative_to(folder):
             place = WORKING_FOLDER / whole.relative_to(folder)
     arguments = list(map(os.fsencode, words[1:]))
-    return Program(os.fsencode(place), _source(path), arguments, os.fsencode(folder.name))
+    return Program(
+        os.fsencode(place.as_posix()), _source(path), arguments, os.fsencode(folder.name)
+    )
 
 
 def _variable(given: str) -> tuple[str, str]:

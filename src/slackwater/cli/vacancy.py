@@ -5,16 +5,29 @@ from __future__ import annotations
 import argparse
 import asyncio
 
+from msgspec.msgpack import Decoder
+
 from slackwater.cli import CommandError
 from slackwater.cli.locate import scheduler_address
 from slackwater.config.limits import STALL_SECONDS
-from slackwater.net.links import WrongToken, WrongVersion
+from slackwater.net.links import Purpose, WrongToken, WrongVersion, connect
 from slackwater.net.tokens import TOKEN_VARIABLE, given_token
 from slackwater.observe.text import printable
 from slackwater.protocol.tokens import is_operators
-from slackwater.runtime.scheduler.failover.vacancy import ask
 
 ASKING_SECONDS = 2.0
+_REASON = Decoder(str)
+
+
+async def ask(address: str, token: str, go_on: bool, timeout: float) -> str:
+    """Why that scheduler waits for an operator. Raises OSError if it doesn't."""
+    async with asyncio.timeout(timeout):
+        channel = await connect(address, token, Purpose.VACANCY, timeout)
+        try:
+            channel.send(go_on)
+            return await channel.receive(_REASON)
+        finally:
+            channel.close()
 
 
 def lead(options: argparse.Namespace) -> None:

@@ -5,6 +5,7 @@
 """
 
 from concurrent.futures import CancelledError
+from typing import TYPE_CHECKING
 
 from slackwater.client import defaults, inside
 from slackwater.client.client import Client, default_client, get_client
@@ -33,10 +34,15 @@ from slackwater.client.errors import (
 )
 from slackwater.client.futures import Future, futures_of
 from slackwater.client.inside import worker_client
-from slackwater.client.local_cluster import LocalCluster
 from slackwater.client.progress_bar import progress
 from slackwater.client.spans import span
 from slackwater.client.waiting import as_completed, fire_and_forget, wait
+from slackwater.system.portable import IS_LINUX
+
+if IS_LINUX or TYPE_CHECKING:
+    from slackwater.client.local_cluster import LocalCluster
+else:
+    from slackwater.client.elsewhere import LocalCluster
 
 __all__ = [
     "CancelledError",

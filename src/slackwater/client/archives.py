@@ -62,7 +62,7 @@ class Archive:
 
     def _parts(self) -> Iterator[bytes]:
         for path in self.paths:
-            name, status = os.fsencode(path.relative_to(self.root.parent)), path.stat()
+            name, status = os.fsencode(path.relative_to(self.root.parent).as_posix()), path.stat()
             left = status.st_size * stat.S_ISREG(status.st_mode)
             mode = stat.S_IFMT(status.st_mode) | status.st_mode & stat.S_IXUSR
             yield ENTRY.pack(len(name), mode, left) + name

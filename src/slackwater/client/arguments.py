@@ -27,8 +27,7 @@ _HARMLESS: dict[str, tuple[object, ...]] = {
 }
 # These only tune how dask.distributed does something, and can't change what comes of it.
 _TUNING = frozenset(
-    {"branching_factor", "connection_limit", "direct", "direct_to_workers", "fifo_timeout"}
-    | {"heartbeat_interval"}
+    {"branching_factor", "connection_limit", "direct", "fifo_timeout", "heartbeat_interval"}
 )
 CALL_ARGUMENTS = ("actor", "actors", "fifo_timeout")
 # Dask hands every scheduler these too, though they are meant for its optimisers and local

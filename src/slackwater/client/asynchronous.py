@@ -9,7 +9,6 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import inspect
-import os
 import threading
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -20,6 +19,7 @@ from typing import Any, TypeVar
 from slackwater.client.arguments import Timeout, seconds
 from slackwater.client.replies import Reply, wait_for_either
 from slackwater.program import in_coroutine
+from slackwater.system.portable import after_fork
 
 T = TypeVar("T")
 
@@ -33,8 +33,8 @@ def _brief_calls() -> ThreadPoolExecutor:
     return ThreadPoolExecutor(16, "slackwater-fetch")
 
 
-os.register_at_fork(after_in_child=_brief_calls.cache_clear)  # its threads are not in the child
-os.register_at_fork(after_in_child=_under_way.clear)
+after_fork(_brief_calls.cache_clear)  # its threads are not in the child
+after_fork(_under_way.clear)
 
 
 class MaybeAsynchronous:

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import contextlib
 import os
-import pwd
 import warnings
 import weakref
 from collections.abc import Callable, Collection, Generator
@@ -23,6 +22,7 @@ from slackwater.client.kits import Kits, noted_options, sent_sources
 from slackwater.client.session.link import Link
 from slackwater.client.session.outgoing import UNNUMBERED, pieces
 from slackwater.client.session.state import Session
+from slackwater.config.limits import MOST_GRACE
 from slackwater.config.settings import check_environment_name
 from slackwater.config.versions import versions
 from slackwater.dask_compat.result_order import keep_collections_in_order
@@ -40,11 +40,12 @@ from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Cancel
 from slackwater.protocol.environments import COMPARED, NAME, environment_of
 from slackwater.system.imports import refuse_unknown_versions
+from slackwater.system.portable import login_name
 from slackwater.task import worker
 
 CONNECT_SECONDS = 30.0
 _CLIENT_ARGUMENTS = (
-    *("connection_limit", "deserializers", "direct_to_workers", "extensions"),
+    *("connection_limit", "deserializers", "extensions"),
     *("heartbeat_interval", "security", "serializers"),
 )
 
@@ -71,6 +72,8 @@ class Connection(MaybeAsynchronous):
         loop: object = None,
         environment: str | None = None,
         ignore_versions: Collection[str] = (),
+        grace: Timeout = None,
+        direct_to_workers: bool | None = None,
         **kwargs: Any,
     ) -> None:
         """Connects to an address or a cluster, waiting up to `timeout` for its scheduler.
@@ -81,9 +84,12 @@ class Connection(MaybeAsynchronous):
         A user's own token sets the name. An `asynchronous` client serves any `loop`.
         Tasks run on workers that were given the name `environment`, and whose Python and libraries
         match this process's, but for those in `ignore_versions`.
+        If this client vanishes, its work is kept for `grace`, in place of the scheduler's setting.
+        Results come `direct_to_workers` or through the scheduler: by default, whichever works.
         """
         refuse_unknown_versions()
         refuse("Client", kwargs, _CLIENT_ARGUMENTS)
+        self._choices = _grace(grace), direct_to_workers
         limit = seconds(timeout)
         self.timeout = inf if limit is None else limit
         self._file = ""
@@ -101,7 +107,7 @@ class Connection(MaybeAsynchronous):
                 f"Client does not support the argument {next(iter(kwargs))!r} "
                 f"when it connects to an existing cluster ({address})"
             )
-        self.name = _login_name() if name is None else str(name)
+        self.name = login_name() if name is None else str(name)
         if address is None and environment is not None:
             kwargs["environment"] = environment
         self._ignored = [ignore_versions] if isinstance(ignore_versions, str) else ignore_versions
@@ -132,7 +138,15 @@ class Connection(MaybeAsynchronous):
             cleanup.callback(self._callbacks.shutdown, wait=False)
             token = token.strip() if token else _of_task(address)
             self.kits.others_sources = sent_sources.setdefault((address, token), {})
-            link = Link(address, token, self.name, self._patience, self._file, self._environment)
+            link = Link(
+                address,
+                token,
+                self.name,
+                self._patience,
+                self._file,
+                self._environment,
+                *self._choices,
+            )
             cleanup.callback(link.close)
             self.name = link.welcome.user or self.name
             differences = version_differences(link.welcome.versions[1:], self._ignored)
@@ -300,11 +314,14 @@ def _of_task(address: str) -> str | None:
     return access.token if is_own else None
 
 
-def _login_name() -> str:
+def _grace(given: Timeout) -> float:
     try:
-        return pwd.getpwuid(os.getuid()).pw_name
-    except KeyError:  # containers often run under an id that has no name
-        return str(os.getuid())
+        grace = 0.0 if given is None else seconds(given)
+    except ValueError:
+        grace = None
+    if grace is None or not 0 <= grace <= MOST_GRACE:
+        raise ValueError(f"grace must be seconds or text like '8h', up to 7 days, not {given!r}")
+    return grace
 
 
 def _close_in(pid: int, cleanup: contextlib.ExitStack) -> None:

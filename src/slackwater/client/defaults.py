@@ -19,6 +19,7 @@ import dask
 from slackwater.dask_compat.delayeds import optimise_delayed
 from slackwater.dask_compat.local_config import overriding
 from slackwater.graph import DASK_CONFIG
+from slackwater.system.portable import after_fork
 from slackwater.task import worker
 
 _lock = threading.RLock()
@@ -36,7 +37,7 @@ def _renew_lock() -> None:
     _lock = threading.RLock()
 
 
-os.register_at_fork(after_in_child=_renew_lock)
+after_fork(_renew_lock)
 
 
 def current() -> Any:

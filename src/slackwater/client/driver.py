@@ -18,12 +18,13 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import CancelledError
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 import msgspec
 
 from slackwater.client.connection import Connection
-from slackwater.client.errors import ClusterError, ClusterFull, SessionLost
+from slackwater.client.errors import ClusterError, ClusterFull
+from slackwater.client.scripts import WORKING_FOLDER, Program, ask
 from slackwater.net.tokens import TOKEN_VARIABLE
 from slackwater.observe.text import count_text
 from slackwater.protocol import scripts as steps
@@ -38,36 +39,10 @@ from slackwater.task import worker
 
 PAUSE_SECONDS = 0.1  # between pieces, so that no script's output can fill the scheduler's time
 RETRY_SECONDS = 1.0
-WORKING_FOLDER = "work"
-
-
-class Program(NamedTuple):
-    """Names and arguments are bytes, as the kernel has them."""
-
-    path: bytes  # within the driver's own folder
-    source: bytes
-    arguments: list[bytes]
-    package: bytes  # the shipped one that is its working folder, if any
 
 
 class ScriptFailed(Exception):
     """Makes the driver's job a failed one in the history, the log and the metrics too."""
-
-
-def ask(client: Connection, step: steps.Step, timeout: float | None = None) -> Any:
-    """Every step may be sent twice, so it outlasts the loss of the client's session."""
-    while True:
-        session = client.session
-        try:
-            return session.ask("script", {"step": step}, timeout)
-        except SessionLost:
-            if client.link.session is session:
-                raise
-
-
-def running_scripts(client: Connection, timeout: float | None = None) -> list[steps.ScriptView]:
-    views = msgspec.convert(ask(client, steps.List(), timeout), list[steps.ScriptView])
-    return [each for each in views if each.state == "running"]
 
 
 def run_script(*fields: Any) -> None:

@@ -21,6 +21,7 @@ from slackwater.client.client import Client
 from slackwater.client.connection import Connection
 from slackwater.client.errors import complain_of_losses
 from slackwater.client.kits import noted_options
+from slackwater.client.scripts import running_scripts
 from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.deploy import machine, nodes
 from slackwater.deploy.adaptive import Adaptive, Launcher, LocalLauncher
@@ -296,8 +297,6 @@ class LocalCluster:
 
     def _with_scripts(self) -> set[str]:
         """The workers that are running submitted scripts, as far as the scheduler will say."""
-        from slackwater.client.driver import running_scripts  # which few clients need
-
         with (
             contextlib.suppress(OSError),
             Client(self, set_as_default=False, timeout=ASKING_SECONDS) as client,

@@ -6,12 +6,16 @@ The standard library's futures and conditions are not so, nor on Python 3.14 is 
 from __future__ import annotations
 
 import functools
+import os
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from math import inf
 from queue import Empty, SimpleQueue
 from typing import Any, Generic, TypeVar, cast
+
+LONGEST_WAIT = 0.2 if os.name == "nt" else 86_400.0  # on Windows, Ctrl-C ends no wait for a lock
 
 T = TypeVar("T")
 Method = TypeVar("Method", bound=Callable[..., Any])
@@ -53,9 +57,12 @@ def wait_until(is_so: Callable[[], object], bells: Sequence[Bell], timeout: floa
         for bell in bells:
             bell.listeners.add(rung)
         while not is_so():
-            rung.get(True, None if timeout is None else max(start + timeout - time.monotonic(), 0))
-    except Empty:
-        return False
+            left = inf if timeout is None else max(start + timeout - time.monotonic(), 0)
+            try:
+                rung.get(True, min(left, LONGEST_WAIT))
+            except Empty:
+                if left <= LONGEST_WAIT:
+                    return False
     finally:
         for bell in bells:
             bell.listeners.discard(rung)

@@ -26,6 +26,7 @@ from slackwater.client.futures import Future, await_ends
 from slackwater.client.kits import unchecked
 from slackwater.client.naming import unique_token
 from slackwater.client.operations import Operations
+from slackwater.client.remote import Remote
 from slackwater.client.session.outgoing import UNNUMBERED
 from slackwater.client.waiting import fire_and_forget
 from slackwater.config.limits import MAX_FILE_BYTES
@@ -35,14 +36,26 @@ from slackwater.protocol.slots import NO_SUCH_PLUGIN
 from slackwater.protocol.views import PluginView
 from slackwater.serialization import serialize
 from slackwater.system import writes
-from slackwater.task import setup
-from slackwater.task.setup import Callback
 
 ROLL_CALL_SECONDS = 2.0  # how often `run` checks that the workers it waits for are still there
 CLOSING_SECONDS = 3.0  # for which `close` waits to hear of lost teardowns
 ON_ERROR = ("raise", "return", "ignore")
+_CALL, _HAS_PLUGIN, _CHECK_PLUGIN, _WAIT_FOR_PLUGINS, _CALLBACK = (
+    Remote(f"slackwater.task.setup:{name}")
+    for name in ("call", "has_plugin", "check_plugin", "wait_for_plugins", "Callback")
+)
 
 log = logging.getLogger(__name__)
+
+
+class Callback:
+    """It is unpickled as the workers' class of this name."""
+
+    def __init__(self, function: Callable[..., Any]) -> None:
+        self.setup = function
+
+    def __reduce__(self) -> Any:
+        return _CALLBACK, (self.setup, _takes_worker(self.setup))
 
 
 class SettingUp(Operations):
@@ -69,7 +82,7 @@ class SettingUp(Operations):
         for index, address in enumerate(self._addresses(workers)):
             options = Options(workers=[address], urgent=True, sets_up=True)
             call = (f"{name}-{index}", arguments, kwargs)
-            (futures[f"tcp://{address}"],) = work.submit_calls(self, setup.call, [call], options)
+            (futures[f"tcp://{address}"],) = work.submit_calls(self, _CALL, [call], options)
         if not wait:
             fire_and_forget(futures)
             return dict.fromkeys(futures)
@@ -100,7 +113,7 @@ class SettingUp(Operations):
         self.kits.check_sources()
         name = name or getattr(plugin, "name", None) or f"{type(plugin).__name__}-{unique_token()}"
         once = getattr(plugin, "idempotent", False) if idempotent is None else idempotent
-        if once and any(self._run_on_those_that_stay(setup.has_plugin, name).values()):
+        if once and any(self._run_on_those_that_stay(_HAS_PLUGIN, name).values()):
             return {}
         content = serialize(plugin).tobytes()
         if len(content) > MAX_FILE_BYTES:
@@ -111,7 +124,7 @@ class SettingUp(Operations):
         writes.changes_shared_state()
         self.session.commit(UploadFile(UNNUMBERED, plugin_file(name), content))
         try:
-            outcomes = self._run_on_those_that_stay(setup.check_plugin, name)
+            outcomes = self._run_on_those_that_stay(_CHECK_PLUGIN, name)
         except (Exception, KeyboardInterrupt):
             with contextlib.suppress(ClusterError, ValueError):
                 self._withdraw(name)
@@ -126,7 +139,7 @@ class SettingUp(Operations):
 
     def register_worker_callbacks(self, setup: Callable[..., Any]) -> dict[str, Any]:
         """Has every worker, present and future, call a function."""
-        return self.register_plugin(Callback(setup, _takes_worker(setup)))
+        return self.register_plugin(Callback(setup))
 
     def unregister_worker_plugin(self, name: str, owner: str = "") -> dict[str, Any]:
         """Waits for its teardowns, but for those of processes that are running a task.
@@ -136,7 +149,7 @@ class SettingUp(Operations):
         """
         self._withdraw(name, owner)
         with unchecked():
-            outcomes = self._run_on_those_that_stay(setup.wait_for_plugins)
+            outcomes = self._run_on_those_that_stay(_WAIT_FOR_PLUGINS)
         self._registered -= {name}
         for plugin in self._with_losses(owner):
             if plugin.name == name and not plugin.is_registered:
@@ -148,7 +161,7 @@ class SettingUp(Operations):
         outcomes = self.run(function, *args, on_error="return")
         errors = {url: each for url, each in outcomes.items() if isinstance(each, Exception)}
         for error in errors.values():
-            is_refused = isinstance(error, EnvironmentMismatch) and function is setup.check_plugin
+            is_refused = isinstance(error, EnvironmentMismatch) and function is _CHECK_PLUGIN
             if is_refused or not isinstance(error, ClusterError):
                 raise error
         return {url: each for url, each in outcomes.items() if url not in errors}

@@ -8,6 +8,7 @@ GIB = 1 << 30
 
 PROTOCOL_VERSION = 7
 PAGE = mmap.PAGESIZE
+MOST_GRACE = 7 * 86_400.0  # seconds for which a client may ask that its work outlast it
 HUGE_PAGE = PAGE * (PAGE // 8)  # what one page of page table maps: 2 MiB with 4 KiB pages
 LEAST_HUGE = 4 * MIB  # of a result that gets huge pages of its own, and is written through a map
 # The arena's address space is sparse, and this many caps wide so that it never fragments.

@@ -21,8 +21,10 @@ from dask.utils import shorten_traceback
 
 from slackwater.dask_compat import local_config
 from slackwater.dask_compat.diverting import divert
+from slackwater.dask_compat.exchanges.switch import plainly_if_local
 from slackwater.dask_compat.expansion import as_layer, culled, is_expanding
 from slackwater.system.collector import collector_paused
+from slackwater.system.portable import IS_LINUX
 
 _DELAYED = frozenset({Delayed, DelayedAttr, DelayedLeaf})
 _ATOMS = frozenset({int, float, bool, str, type(None)})
@@ -63,6 +65,8 @@ def install(_: Any) -> None:
     divert(module.unpack_collections, _unpack)
     divert(module._finalize_args_collections, _finalize)
     divert(dask.base.compute, _compute)
+    for function in () if IS_LINUX else (dask.base.compute, dask.base.persist):
+        divert(function, plainly_if_local)
     finder = dask.base.unpack_collections
     names = vars(dask.base) | {"simple_get": _repack, "is_dask_collection": is_collection}
     ours = FunctionType(finder.__code__, names)

@@ -21,6 +21,7 @@ from slackwater.config.limits import MIB
 from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.exchanges.switch import is_on
 from slackwater.dask_compat.twins import stands_for
+from slackwater.system.portable import IS_LINUX
 
 LEAST_ON_DISK = 64 * MIB  # each such copy keeps a file open
 
@@ -64,7 +65,9 @@ def _copy_of(array: Any) -> Any:
     if array.nbytes < LEAST_ON_DISK:
         return np.array(array, order="C")
     with tempfile.TemporaryFile(dir=dask.config.get("temporary-directory", None)) as file:
-        os.posix_fallocate(file.fileno(), 0, array.nbytes)  # a full disk would be SIGBUS later
+        file.truncate(array.nbytes)
+        if IS_LINUX:
+            os.posix_fallocate(file.fileno(), 0, array.nbytes)  # a full disk would be SIGBUS later
         data = np.ndarray(array.shape, array.dtype, mmap.mmap(file.fileno(), array.nbytes))
     data[...] = array
     return data

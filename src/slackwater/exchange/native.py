@@ -9,10 +9,16 @@ from typing import Any
 import numpy as np
 
 from slackwater.system import build
+from slackwater.system.portable import IS_LINUX
 
 
 @functools.cache
 def _function(name: str) -> Any:
+    if not IS_LINUX:
+        raise NotImplementedError(
+            "this collection was made for the cluster, and only on Linux can a local scheduler "
+            "compute it. Make it within `with dask.config.set(scheduler=...)`"
+        )
     function = getattr(ctypes.CDLL(str(build.library("exchange"))), name)
     function.restype = ctypes.c_int64
     return function

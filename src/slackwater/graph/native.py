@@ -11,28 +11,32 @@ import numpy as np
 
 from slackwater.dask_compat import native
 from slackwater.dask_compat.expansion.folded import Each
+from slackwater.graph import plain
 from slackwater.graph.batch import Handle
 from slackwater.protocol.clients import TaskSpec
 
 
 @functools.cache
-def _library() -> ctypes.PyDLL:
+def library() -> ctypes.PyDLL | None:
+    if (loaded := native.library()) is None:
+        return None
     handle, column = Handle("key", 1), Each([])
     examples = TaskSpec, handle, handle.id, column, column.values
-    native.library().learn_ours(*map(ctypes.py_object, examples))
-    return native.library()
+    loaded.learn_ours(*map(ctypes.py_object, examples))
+    return loaded
 
 
 def call(name: str, *arguments: Any) -> int:
     """Passes integers as they are, None as NULL, arrays as addresses, and the rest as objects."""
-    return int(getattr(_library(), name)(*map(_converted, arguments)))
+    if (loaded := library()) is None:
+        return getattr(plain, name)(*arguments) or 0
+    return int(getattr(loaded, name)(*map(_converted, arguments)))
 
 
 @functools.cache
 def builtin(name: str) -> Callable[..., Any]:
     """A function that takes only objects, and costs a fiftieth of a `call`."""
-    _library()
-    return native.builtin(name)
+    return native.builtin(name) if library() else getattr(plain, name)
 
 
 def _converted(value: Any) -> Any:

@@ -54,7 +54,8 @@ class Topology:
             self.nodes += [task] * len(span)
         self._added: dict[Hashable, int] = {}
         self._table = np.zeros(2 << (2 * self._given).bit_length(), np.int32)
-        for at in range(0, self._given, READ_AT_ONCE):
+        self._index = None if native.library() else {k: at for at, k in enumerate(graph)}
+        for at in range(0, self._given if self._index is None else 0, READ_AT_ONCE):
             self._in_table("add_keys", at, min(at + READ_AT_ONCE, self._given))
         self.reader = Reader()
         self._counts: dict[int, int] = {}  # see `references_of`
@@ -68,7 +69,7 @@ class Topology:
         self.asked = self._numbers(list(wanted))
         aliased = self._numbers(list(self._aliases.values()))
         size, self.aliases = len(self.keys), list(self._aliases)
-        del self._table  # memory that is used again is far cheaper than new pages
+        del self._table, self._index  # memory that is used again is far cheaper than new pages
         self.rows = np.zeros(size if layers else 0, np.int32)  # by node: its place in its layer
         for span in self.spans:
             self.rows[span.start : span.stop] = np.arange(len(span))
@@ -272,7 +273,10 @@ class Topology:
     def _numbers(self, keys: list[Hashable]) -> Numbers:
         """A key that the graph lacks gets a new number."""
         numbers = np.empty(len(keys), np.int32)
-        self._in_table("find_keys", keys, len(keys), numbers)
+        if self._index is None:
+            self._in_table("find_keys", keys, len(keys), numbers)
+        else:
+            numbers[:] = [self._index.get(key, -1) for key in keys]
         if self.layers:
             rest = np.flatnonzero(numbers < 0)
             numbers[rest] = [self._rows.find(keys[at]) for at in rest.tolist()]

@@ -18,6 +18,7 @@ from typing import Any, TypeVar
 
 from slackwater.config.limits import KIB, MIB
 from slackwater.net.tls import TlsLayer
+from slackwater.system.portable import IS_LINUX
 
 T = TypeVar("T")
 Seen = Callable[[int], None]  # told how many bytes have arrived so far, on any thread
@@ -52,6 +53,9 @@ class Turn:
             if size:
                 parts[0] = parts[0][size:]
 
+        if not IS_LINUX:  # on Windows a socket is no file, so all goes through the transport
+            take(len(left := bytes(parts[0][: SEALED_BYTES if self._tls else STEP_BYTES])))
+            return self._tls.seal(left) if self._tls else left
         while (parts and (taken < STEP_BYTES or self._goes_on())) or left:
             try:
                 if self._tls is None:

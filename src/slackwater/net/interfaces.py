@@ -3,9 +3,7 @@
 from __future__ import annotations
 
 import contextlib
-import fcntl
 import ipaddress
-import os
 import socket
 import sys
 from pathlib import Path
@@ -32,7 +30,7 @@ def listening_host(host: str) -> str:
 
 def reachable_name(host: str) -> str:
     """A name by which others can reach a server that listens on `host`."""
-    return os.uname().nodename if host in ("0.0.0.0", "::") else host
+    return socket.gethostname() if host in ("0.0.0.0", "::") else host
 
 
 def direct_host(host: str) -> str:
@@ -56,6 +54,8 @@ def outward_host(local_host: str) -> str:
 
 
 def address_of(interface: str) -> str:
+    import fcntl  # which a client may lack
+
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sock:
         try:
             answer = fcntl.ioctl(sock, _SIOCGIFADDR, interface.encode().ljust(40, b"\0"))

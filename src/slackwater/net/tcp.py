@@ -2,11 +2,11 @@
 
 from __future__ import annotations
 
-import fcntl
 import socket
 import struct
-import termios
 from typing import NamedTuple
+
+from slackwater.system.portable import IS_LINUX
 
 _INTERACTIVE = 6  # the highest priority that takes no privilege
 _TCP_THIN_LINEAR_TIMEOUTS = 16
@@ -52,5 +52,10 @@ def cork(link: socket.socket, is_on: bool) -> None:
 
 
 def queued(descriptor: int) -> int:
-    """Bytes that the kernel has taken, and the peer has not acknowledged."""
+    """Bytes that the kernel has taken, and the peer has not acknowledged. Only Linux tells."""
+    if not IS_LINUX:
+        return 0
+    import fcntl
+    import termios
+
     return int.from_bytes(fcntl.ioctl(descriptor, termios.TIOCOUTQ, bytes(4)), "little")

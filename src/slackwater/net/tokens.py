@@ -11,6 +11,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from slackwater.protocol.tokens import user_token as user_token
+from slackwater.system.portable import IS_LINUX
 
 TOKEN_VARIABLE = "SLACKWATER_TOKEN"
 hidden = ""  # what that variable had, in a process that has wiped it
@@ -38,6 +39,8 @@ def find_token(port: int) -> str | None:
     """Returns SLACKWATER_TOKEN, or else what this user's scheduler on `port` has published."""
     if token := given_token():
         return token
+    if not IS_LINUX:  # so no scheduler is here
+        return None
     path = token_path(port)
     try:
         _check_private(path.parent)

@@ -12,7 +12,7 @@ from slackwater.protocol.base import Message, Record
 # added to it. On the signal, `faulthandler` adds the stacks of all threads.
 STACKS_FILE = "slackwater-stacks"
 STACK_WANTED = b"\n"
-STACKS_SIGNAL = signal.SIGRTMIN + 5
+STACKS_SIGNAL = getattr(signal, "SIGRTMIN", 0) + 5  # a client may be on a system without it
 PLUMBING = re.compile(
     r"/(slackwater/(program|former/payloads|task/\w+)|dask/_task_spec)\.py$"
 )  # in every stack

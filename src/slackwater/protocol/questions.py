@@ -140,6 +140,7 @@ class DeleteUnclaimed(Question):
 
 class CancelJob(Question):
     job: str
+    spares_once: bool = False  # such tasks that are running are left to finish
 
 
 class ResumeJob(Question):

@@ -23,7 +23,7 @@ def digest(value: Any) -> bytes | None:
         known[kind] = native.Treatment(_parts_of(kind), kind.__name__)
         return known[kind]
 
-    with contextlib.suppress(_NotPlain):
+    with contextlib.suppress(_NotPlain, NotImplementedError):
         return native.digester(known, learn)(value)[0].to_bytes(8)
     return None
 

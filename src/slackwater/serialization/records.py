@@ -14,7 +14,7 @@ import sys
 from operator import methodcaller
 from typing import Any
 
-from slackwater.serialization import canonical, native
+from slackwater.serialization import canonical, native, plain_records
 
 LEAST_OBJECTS = 1000
 MOST_SHARED = 0.1
@@ -81,6 +81,8 @@ def write(value: Any) -> Records | None:
 def read(rest: Any, stream: memoryview) -> Any:
     """The records are at the end of `stream`."""
     size, pickled, shared = rest
+    if not native.IS_PRESENT:
+        return plain_records.Reader(stream[-size:], pickled, shared).take()
     return native.read_records((stream[-size:], pickled, shared))
 
 

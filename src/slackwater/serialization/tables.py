@@ -13,6 +13,7 @@ from types import NoneType, SimpleNamespace
 from typing import Any
 
 from slackwater.serialization.canonical import Call
+from slackwater.system.portable import speed_up
 
 SCALARS = frozenset({NoneType, bool, int, float, str, bytes})
 _FRAME_HEAD = 9  # its opcode and length
@@ -24,7 +25,9 @@ class Filler(list[Any]):
 
     @property
     def table(self) -> dict[Any, Any]:
-        return _native().table_build(self)  # type: ignore[no-any-return]
+        if native := _native():
+            return native.table_build(self)  # type: ignore[no-any-return]
+        return dict(zip(self[::2], self[1::2], strict=True))
 
 
 def pickled(table: dict[Any, Any]) -> list[bytes] | None:
@@ -33,7 +36,7 @@ def pickled(table: dict[Any, Any]) -> list[bytes] | None:
         return None
     _dump({}, (empty := io.BytesIO()).write, is_shared=False)
     pieces = [empty.getvalue()[:2]]
-    if _native().table_pickle(
+    if (native := _native()) and native.table_pickle(
         table, pieces, empty.getvalue()[2 + _FRAME_HEAD : -len(_TAIL)], _TAIL
     ):
         return pieces
@@ -53,10 +56,10 @@ def _dump(table: dict[Any, Any], write: Callable[[bytes], object], is_shared: bo
 
 
 @functools.cache
-def _native() -> ctypes.PyDLL:
-    from slackwater.system import build
-
-    native, anything = ctypes.PyDLL(str(build.library("tables"))), ctypes.py_object
+def _native() -> ctypes.PyDLL | None:
+    if (native := speed_up("tables")) is None:
+        return None
+    anything = ctypes.py_object
     native.table_build.argtypes, native.table_build.restype = [anything], anything
     native.table_pickle.argtypes = [anything, anything, ctypes.c_char_p, ctypes.c_char_p]
     return native

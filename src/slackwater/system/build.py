@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import fcntl
 import os
 import zlib
 from collections.abc import Sequence
@@ -11,7 +10,7 @@ from pathlib import Path
 NATIVE = Path(__file__).with_name("native")
 # A compiler may have been set up to target a newer CPU than the first of its kind.
 _BASELINES = {"x86_64": ["-march=x86-64"], "aarch64": ["-march=armv8-a"]}
-CC = ("cc", *_BASELINES.get(os.uname().machine, []))
+CC = ("cc", *_BASELINES.get(os.uname().machine if hasattr(os, "uname") else "", []))
 _FLAGS = ("-O2", "-Wall", "-shared", "-fPIC", "-fno-plt", "-fvisibility=hidden", "-Wl,-z,now")
 
 
@@ -21,6 +20,7 @@ def library(name: str, compiler: Sequence[str] = CC) -> Path:
     built = NATIVE / f"{name}-{zlib.crc32(b''.join(map(Path.read_bytes, sources))):08x}.so"
     if built.exists():
         return built
+    import fcntl
     import subprocess  # which would otherwise be in every task process
 
     with sources[0].open() as turn:  # many workers may start at once

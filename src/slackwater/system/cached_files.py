@@ -2,13 +2,13 @@
 
 from __future__ import annotations
 
-import fcntl
 import os
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from typing import Any
 
 from slackwater.system import sources, writes
+from slackwater.system.portable import lock_file
 
 
 def copies_of(fs: Any, path: str) -> list[str]:
@@ -51,7 +51,7 @@ def _renew(cache: Any, name: str, details: dict[str, Any] | None) -> None:
     copy = _copy_of(cache, name)
     path = "{}/.slackwater-{}".format(*os.path.split(copy))
     with writes.tidying_cache(), suppress(OSError), open(path, "a+") as note:
-        fcntl.flock(note, fcntl.LOCK_EX)
+        lock_file(note)
         note.seek(0)
         if note.read() != version:
             with suppress(FileNotFoundError):

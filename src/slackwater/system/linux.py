@@ -5,6 +5,9 @@ from __future__ import annotations
 import ctypes
 import os
 import struct
+from typing import Any
+
+from slackwater.system.portable import IS_LINUX
 
 _MFD_CLOEXEC = 1
 _SYS_PIDFD_OPEN = 434  # since Linux 5.3; glibc has wrapped it only since 2.36
@@ -14,12 +17,12 @@ _STATX = struct.Struct(
     "16xI8xH2xQ72xq136x"
 )  # links, mode, inode, and the second of its last change
 
-_SYS_FUTEX = 202 if os.uname().machine == "x86_64" else 98
+_SYS_FUTEX = 202 if IS_LINUX and os.uname().machine == "x86_64" else 98
 _FUTEX_WAKE = 1
 _M_TRIM_THRESHOLD, _M_TOP_PAD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -2, -3, -8
 _LARGEST_OPTION = (1 << 31) - 1
 
-libc = ctypes.CDLL(None, use_errno=True)
+libc: Any = ctypes.CDLL(None, use_errno=True) if IS_LINUX else None  # any client may import this
 
 
 def memfd_create(name: str) -> int:

@@ -4,16 +4,21 @@ from __future__ import annotations
 
 import contextlib
 import os
+import socket
 import time
 from pathlib import Path
 
 from slackwater.protocol.coordination import Process
 
 _THREADS, _STARTED = 17, 19  # among the fields of /proc/PID/stat that follow the command's name
+_UNKNOWN = os.urandom(16).hex()
 
 
 def this_process(host: str, worker: str = "") -> Process:
-    return Process(_place(), os.getpid(), int(_stat("self")[_STARTED]), host, worker)
+    try:
+        return Process(_place(), os.getpid(), int(_stat("self")[_STARTED]), host, worker)
+    except OSError:  # a client with no /proc is in a place of its own
+        return Process(_UNKNOWN, os.getpid(), 0, host, worker)
 
 
 def has_ended(process: Process) -> bool:
@@ -42,12 +47,16 @@ def time_used(process: Process) -> int | None:
 
 
 def boot_id() -> str:
-    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    try:
+        return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    except FileNotFoundError:
+        return _UNKNOWN
 
 
 def _place() -> str:
     """The same for all processes among which a pid means the same."""
-    return f"{os.uname().nodename} {boot_id()} {os.readlink('/proc/self/ns/pid')}"
+    namespace = os.readlink("/proc/self/ns/pid")
+    return f"{socket.gethostname()} {boot_id()} {namespace}"
 
 
 def _stat(pid: str) -> list[str]:

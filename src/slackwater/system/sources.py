@@ -16,6 +16,7 @@ from typing import Any
 
 from slackwater.protocol.base import session_of
 from slackwater.system import writes
+from slackwater.system.portable import IS_LINUX
 
 _ATTRIBUTE = "user.slackwater.writer"
 IN_METADATA = "slackwater"  # the name of an object's signature
@@ -93,6 +94,8 @@ def is_own(path: str) -> bool:
 
 def can_sign(path: str | os.PathLike[str]) -> bool:
     """Whether the disk of this path, or else of its nearest folder, keeps extended attributes."""
+    if not IS_LINUX:
+        return False
     try:
         os.getxattr(path, _ATTRIBUTE)
     except FileNotFoundError:

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 
 from slackwater.config.limits import MIB
 from slackwater.task import worker
-from slackwater.task.data.outputs import NoRoomError
+from slackwater.task.data.disk import NoRoomError
 
 LOAN_BYTES = 8 * MIB  # disk is borrowed in whole multiples of this
 

@@ -16,6 +16,7 @@ from slackwater.protocol.base import ScriptEnded, as_checksum
 from slackwater.protocol.intents import Intent, IntentRecorded
 from slackwater.protocol.memory import Detour
 from slackwater.protocol.slots import Access, Identity, MayGoOn, NeedAccess, NeedDisk, Secede
+from slackwater.system.portable import after_fork
 from slackwater.unsupported import WORKER_ATTRIBUTES, refusal
 
 if TYPE_CHECKING:
@@ -291,4 +292,4 @@ def _forget_task() -> None:
     task = None
 
 
-os.register_at_fork(after_in_child=_forget_task)  # a task's child process has no link
+after_fork(_forget_task)  # a task's child process has no link

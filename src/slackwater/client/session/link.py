@@ -14,7 +14,6 @@ from typing import Any, TypeVar
 from weakref import WeakSet
 
 import msgspec
-import uvloop
 
 from slackwater.client.asynchronous import outcome, soon
 from slackwater.client.errors import ClusterError, SessionLost, SidecarEnded
@@ -42,6 +41,7 @@ from slackwater.protocol.sidecars import SidecarCall
 from slackwater.protocol.tokens import Tokens
 from slackwater.protocol.transfers import PutDone
 from slackwater.system.liveness import this_process
+from slackwater.system.portable import IS_LINUX, after_fork
 
 TICK_SECONDS = 1.0
 SILENT_TICKS = 10  # ticks, not seconds, so that this process's own stalls don't count
@@ -72,7 +72,15 @@ def _disown_links() -> None:
     _control_links.clear()
 
 
-os.register_at_fork(after_in_child=_disown_links)
+after_fork(_disown_links)
+
+
+def _new_loop() -> asyncio.AbstractEventLoop:
+    if not IS_LINUX:
+        return asyncio.SelectorEventLoop()
+    import uvloop
+
+    return uvloop.new_event_loop()
 
 
 class TurnedAway(PermissionError):
@@ -92,13 +100,16 @@ class Link:
         timeout: float,
         file: str = "",
         environment: str = "",
+        grace: float = 0.0,
+        direct: bool | None = None,
     ) -> None:
         """Returns once connected. A scheduler `file` may be a killed one's, and yet be replaced."""
         self.address = normal_addresses(address)
         self._schedulers = Schedulers(self.address, file=file)
         self._token_file = "" if token else file
         self.host = ""  # this end's address
-        self.patience = max(timeout, RECONNECT_SECONDS)
+        self.patience = max(timeout, grace, RECONNECT_SECONDS)
+        self._grace, self._direct = grace, direct
         self.environment = environment
         self.printer = Printer()
         self.session = Session(self._wake)
@@ -113,7 +124,7 @@ class Link:
         self._full_until = 0.0  # shared, or each of many uploads would wait in its turn
         self._woken = self._spoke = self._lingering = False
         self._connected: Reply[None] = Reply()
-        self._loop = uvloop.new_event_loop()
+        self._loop = _new_loop()
         self._main = self._loop.create_task(self._stay_connected())
         self._thread = threading.Thread(target=self._run, name="slackwater-link", daemon=True)
         self._thread.start()
@@ -228,7 +239,7 @@ class Link:
                 raise
 
     async def _stay_connected(self) -> None:
-        self.transfers = Transfers()
+        self.transfers = Transfers(self._direct)
         error: Exception = CancelledError("the client is closed")
         try:
             while True:
@@ -314,7 +325,7 @@ class Link:
             replaced, process = superseded(self._instances), this_process(channel.local_host)
             hello = self.session.hello(self._user, replaced, process)
             hello.met = self._instances[-1] if self._instances else 0
-            hello.environment = self.environment
+            hello.environment, hello.grace = self.environment, self._grace
             channel.send([hello])
             async with asyncio.timeout(SILENT_TICKS * TICK_SECONDS):
                 frame: list[ToClient] = []

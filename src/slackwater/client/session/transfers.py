@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import time
 from collections import defaultdict
 from collections.abc import Iterator
 from operator import attrgetter
@@ -13,6 +12,7 @@ import msgspec
 import numpy as np
 
 from slackwater.client.session.outgoing import Uploads
+from slackwater.client.session.route import Route
 from slackwater.config.limits import PUT_RUN_BYTES
 from slackwater.net.blobs import receive_result
 from slackwater.net.channel import framed
@@ -23,7 +23,6 @@ from slackwater.protocol.transfers import Get, Put, PutDone
 
 PEERS_AT_ONCE = 8
 VALUES_PER_GET = 256
-AVOID_SECONDS = 10.0  # a worker that could not be reached is relayed to for this long
 
 Fetched = dict[tuple[int, int], memoryview]  # by key and checksum
 
@@ -42,13 +41,13 @@ def _runs(uploads: Uploads) -> Iterator[Uploads]:
 
 
 class Transfers:
-    def __init__(self) -> None:
+    def __init__(self, direct: bool | None = None) -> None:
+        self._route = Route(direct)
         self._scheduler = self._token = ""
         self._pool = Pool(self._token, PEERS_AT_ONCE)
         self.passes = Keyring()
         self._to_workers = Pool(self.passes, PEERS_AT_ONCE)
         self._putting = asyncio.Semaphore(PEERS_AT_ONCE)
-        self._avoid_until: dict[str, float] = {}
 
     def use(self, scheduler: str, token: str) -> None:
         """An upload must go to the very scheduler that gets its Submit."""
@@ -60,6 +59,7 @@ class Transfers:
     def close(self) -> None:
         self._pool.close()
         self._to_workers.close()
+        self._route.close()
 
     async def put(self, uploads: Uploads, seq: int) -> PutDone:
         """Returns the scheduler's refusal if it refuses one."""
@@ -83,15 +83,15 @@ class Transfers:
         by_source = defaultdict(list)
         for value in values:
             by_source[value.source].append(value)
-        turns = asyncio.Semaphore(PEERS_AT_ONCE)
+        turns, size = asyncio.Semaphore(PEERS_AT_ONCE), sum(value.size for value in values)
 
         async def from_source(source: str) -> None:
             async with turns:
-                if source and self._avoid_until.get(source, 0) < time.monotonic():
+                if source and await self._route.is_direct(source, size):
                     try:
                         await self._get(source, by_source[source], fetched)
                     except OSError:
-                        self._avoid_until[source] = time.monotonic() + AVOID_SECONDS
+                        self._route.failed(source)
                 with contextlib.suppress(OSError):
                     await self._get(self._scheduler, by_source[source], fetched)
 

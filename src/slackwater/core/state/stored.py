@@ -84,6 +84,7 @@ class StoredSession(Struct, array_like=True):
     cancelled: dict[int, str] = field(default_factory=dict)  # jobs that were still coming, and why
     by_token: bool = False  # see Session
     place: str = ""  # of its process, if it is in a task
+    grace: float = 0.0  # as in ClientHello
 
 
 class StoredEnvironment(Struct, array_like=True):

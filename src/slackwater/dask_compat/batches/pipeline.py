@@ -32,7 +32,7 @@ from slackwater.dask_compat.marks import same
 from slackwater.exchange import sharing
 from slackwater.exchange.notes import is_spaced
 from slackwater.exchange.slices import CannotSliceError, Side
-from slackwater.task.data.outputs import NoRoomError
+from slackwater.task.data.disk import NoRoomError
 from slackwater.task.worker import let_go_of_inputs, note_cut
 
 SPLIT_COPIES = 12  # of text, that its words take as Python's objects

@@ -20,7 +20,7 @@ from slackwater.config.limits import MIB, PAGE
 from slackwater.dask_compat.batches import sizes
 from slackwater.serialization import deserialize, serialize
 from slackwater.task import scratch
-from slackwater.task.data.outputs import write_all
+from slackwater.task.data.disk import write_all
 from slackwater.task.worker import note_cut
 
 THREADS = 3  # so that the disk has several of a bucket's pieces to read at once

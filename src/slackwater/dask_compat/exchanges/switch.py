@@ -9,12 +9,12 @@ from typing import Any
 
 from dask.base import get_scheduler
 
-_declaring = ContextVar("declaring", default=False)
+_declaring = ContextVar[bool | None]("declaring", default=None)
 
 
 def is_on() -> bool:
     """True within `declaring`, and while Dask's scheduler is one that `runs_exchanges`."""
-    return _declaring.get() or runs_exchanges(_scheduler())
+    return runs_exchanges(_scheduler()) if (is_set := _declaring.get()) is None else is_set
 
 
 def slots() -> int:
@@ -55,9 +55,17 @@ def runs_exchanges(scheduler: object) -> bool:
     return getattr(getattr(scheduler, "__self__", scheduler), "runs_exchanges", False) is True
 
 
+def plainly_if_local(original: Any, /, *args: Any, **options: Any) -> Any:
+    """Routes Dask's `compute` and `persist` on a client that lacks the library of exchanges."""
+    if runs_exchanges(get_scheduler(scheduler=options.get("scheduler"))):
+        return original(*args, **options)
+    with declaring(False):
+        return original(*args, **options)
+
+
 @contextmanager
-def declaring() -> Iterator[None]:
-    token = _declaring.set(True)
+def declaring(is_on: bool = True) -> Iterator[None]:
+    token = _declaring.set(is_on)
     try:
         yield
     finally:

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import fcntl
 import os
 import shutil
 from collections.abc import Iterator
@@ -21,6 +20,7 @@ from slackwater.dask_compat.writing.drafts import (
     open_draft,
     protocols,
 )
+from slackwater.system.portable import lock_file
 
 PIECE_BYTES = 4 * MIB
 _STAGE = "parts-"
@@ -178,7 +178,7 @@ class Stage:
         path = f"{self._home}/lock"
         while True:
             with create_in(self._home, lambda: open(path, "ab")) as lock:
-                fcntl.flock(lock, fcntl.LOCK_EX)
+                lock_file(lock)
                 if not _is_at(lock, path):  # its last holder removed it
                     continue
                 try:

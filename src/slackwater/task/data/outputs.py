@@ -22,26 +22,13 @@ from slackwater.protocol.slots import DISK_FAILED_EXIT, Placed
 from slackwater.serialization import Serialized, deserialize
 from slackwater.system import packing
 from slackwater.system.gate_page import Page
+from slackwater.task.data.disk import write_all
 
-_MAX_PARTS = 1024  # IOV_MAX
 _BOUNCE_BYTES = MIB
 _PIECE_BYTES = 4 * MIB
 _LEAST_UNCACHED = 4 * MIB
 _MAP_NORESERVE = 0x4000
 _WINDOW_BYTES = max(256 * KIB, 4 * PAGE)  # of the bounce buffer, read at once for a small input
-
-
-class NoRoomError(Exception):
-    """The worker's disk is full or broken, which is no fault of the task's."""
-
-
-def write_all(descriptor: int, offset: int, parts: list[memoryview]) -> None:
-    for start in range(0, len(parts), _MAX_PARTS):
-        written = os.pwritev(descriptor, batch := parts[start : start + _MAX_PARTS], offset)
-        for part in batch:  # a signal may cut the call short
-            if written < len(part):
-                write_all(descriptor, offset + written, [part[written:]])
-            written, offset = max(written - len(part), 0), offset + len(part)
 
 
 class SpillFile:

@@ -112,7 +112,8 @@ class Clients:
             return None
         by_token = parent.by_token if parent else bool(ticket)
         place = hello.process.place if parent and hello.process else ""
-        durable.commit(Shelf.SESSION, number, replace(stored, by_token=by_token, place=place))
+        row = replace(stored, by_token=by_token, place=place, grace=hello.grace)
+        durable.commit(Shelf.SESSION, number, row)
         session = self._cluster.sessions[number]
         if session.connected:
             self.leave(session)
@@ -243,7 +244,9 @@ class Clients:
             stored = self._durable.sessions.get(session.number)
             if not (stored and stored.place in cut_off):
                 session.absent += elapsed
-                if session.absent > self._cluster.settings.client_grace:
+                if session.absent > (
+                    (stored and stored.grace) or self._cluster.settings.client_grace
+                ):
                     self.end(session)
 
     def _end_for_good(self, numbers: list[int]) -> None:

@@ -241,8 +241,8 @@ class Questions:
                 return self._delete_unclaimed()
             case q.ResumeJob(job):
                 return self._resume_job(asker, job)
-            case q.CancelJob(job):
-                return self._cancel_job(asker, job)
+            case q.CancelJob(job, spares_once):
+                return self._cancel_job(asker, job, spares_once)
             case q.Script(step):
                 return self.scripts.answer(asker, step)
             case q.Users():
@@ -391,7 +391,7 @@ class Questions:
         yield
         return [each.id for each in jobs]
 
-    def _cancel_job(self, asker: Session, name: str) -> Order:
+    def _cancel_job(self, asker: Session, name: str, spares_once: bool) -> Order:
         job, who = self._own_job(asker, name), "an operator" if asker.operator else asker.user
         failure = Failure(Cause.CANCELLED, f"job {job.id} was cancelled by {who}")
         stored = self._durable.sessions.get(job.session.number)
@@ -403,14 +403,15 @@ class Questions:
 
         def cancel(tasks: list[Task]) -> None:
             for task in tasks:
-                if task.group.job is not job:
+                if task.group.job is not job or (spares_once and task.is_once):
                     continue
                 is_between_runs = task.state == FAILED and task.key in self._durable.scripts.live
                 if is_between_runs or (task.state < DONE and _is_worth_cancelling(task)):
                     self._engine.lifecycle.cancel(task.result, failure)
 
         self._names.job_cancelled(job)
-        self._engine.states.strays.cancel(job)
+        if not spares_once:
+            self._engine.states.strays.cancel(job)
         return self._close_job(job, self._reports.scan(cancel))
 
     def _close_job(self, job: Job, cancelling: Order) -> Order:

@@ -12,7 +12,7 @@ from slackwater.config.limits import STALL_SECONDS
 from slackwater.config.settings import SchedulerSettings
 from slackwater.net.certificate import make_certificate
 from slackwater.net.channel import Channel
-from slackwater.net.links import Purpose, connect
+from slackwater.net.links import Purpose
 from slackwater.net.listener import Listener
 from slackwater.protocol.tokens import Token
 from slackwater.runtime.serving import listen_or_refuse
@@ -20,7 +20,7 @@ from slackwater.runtime.serving import listen_or_refuse
 log = logging.getLogger(__name__)
 
 _MOST_CALLERS = 16
-_ORDER, _REASON = Decoder(bool), Decoder(str)
+_ORDER = Decoder(bool)
 
 
 class Vacancy:
@@ -58,14 +58,3 @@ class Vacancy:
                 log.warning("an operator says that no other scheduler has later work")
                 self._go_on()
             channel.send(self._reason)
-
-
-async def ask(address: str, token: str, go_on: bool, timeout: float) -> str:
-    """Why that scheduler waits for an operator. Raises OSError if it doesn't."""
-    async with asyncio.timeout(timeout):
-        channel = await connect(address, token, Purpose.VACANCY, timeout)
-        try:
-            channel.send(go_on)
-            return await channel.receive(_REASON)
-        finally:
-            channel.close()
