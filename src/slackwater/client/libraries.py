@@ -6,6 +6,7 @@ all of a job may wait for one lookup table. See journal/imports-ahead.md.
 
 from __future__ import annotations
 
+import functools
 import sys
 from contextlib import suppress
 from typing import Any
@@ -30,6 +31,7 @@ _announced: WeakKeyDictionary[Any, set[str]] = WeakKeyDictionary()  # by client
 def install() -> None:
     sys.meta_path.insert(0, _Finder)
     after_import("dask.dataframe.dask_expr", _install_for_frames)
+    after_import("dask.array.core", _install_for_arrays)
 
 
 def _install_for_frames(package: Any) -> None:
@@ -40,6 +42,17 @@ def _init_frame(original: Any, frame: Any, expr: Any) -> None:
     """That the library was imported before the client was made says little."""
     _announce("dask.dataframe")
     original(frame, expr)
+
+
+def _install_for_arrays(module: Any) -> None:
+    new = module.Array.__new__
+
+    @functools.wraps(new)
+    def announce_and_make(*args: Any, **kwargs: Any) -> Any:
+        _announce("xarray" if "xarray" in sys.modules else "dask.array")
+        return new(*args, **kwargs)
+
+    module.Array.__new__ = staticmethod(announce_and_make)
 
 
 class _Finder:

@@ -47,7 +47,8 @@ def cut(
     The first `blanks` outputs get a piece even if it is empty. With a `route`, a note is added.
     """
     frame, meta = _with_pieces(frame, index, piece), _with_pieces(meta, index, 0)
-    labels, with_index = np.asarray(frame[by]), index != DROPPED
+    # NumPy asks a series for attributes, which has pandas hash all of an index of text.
+    labels, with_index = np.asarray(frame[by].values), index != DROPPED
     is_flat = columns.is_flat(frame, with_index)
     layout = _layout(frame, meta, with_index) if is_flat or route else b""
     if not is_flat or (index == KEPT and route is None and _stays_spaced(frame.index, labels)):
@@ -57,7 +58,7 @@ def cut(
         rows = _pickled(sent, labels, only, blanks)
     else:
         sent = frame if only is None else frame[np.isin(labels, only)]
-        rows = Rows(len(sent), columns.flatten(sent, by, with_index), np.asarray(sent[by]))
+        rows = Rows(len(sent), columns.flatten(sent, by, with_index), np.asarray(sent[by].values))
         rows.layout = _with_order(layout, frame, labels)
     if route is not None:
         rows.note, rows.note_place = note_of(frame, by, index, route, layout), note_place
@@ -70,7 +71,7 @@ def layout_of(frame: Any, meta: Any, index: int) -> bytes:
 
 
 def note_of(frame: Any, by: str, index: int, route: notes.Route, layout: bytes) -> bytes:
-    labels = np.asarray(frame[by])
+    labels = np.asarray(frame[by].values)
     note = notes.write(route, layout, labels, frame.index if index == KEPT else None)
     if in_former_way.get():
         return note
@@ -82,7 +83,7 @@ def cut_by_digit(
 ) -> Rows:
     """For one stage of several. The column `by` is sent."""
     frame, meta = _with_pieces(frame, index, piece), _with_pieces(meta, index, 0)
-    labels = np.asarray(frame[by], np.intp) % modulus // step % base
+    labels = np.asarray(frame[by].values, np.intp) % modulus // step % base
     if not columns.is_flat(frame, True) or _stays_spaced(frame.index, labels):
         return _with_meaning(_pickled(frame, labels, None, 0 if piece else base), frame)
     layout = _with_order(_layout(frame, meta, True), frame, labels)
@@ -106,7 +107,7 @@ def cut_with_codes(
     blanked, arrays = without_categories(frame, meta, places)
     if not arrays or (rows := cutter(blanked, by, meta, *more)).layout == PICKLED:
         return cutter(frame, by, meta, *more)
-    sent = slice(None) if rows.count == len(frame) else np.isin(frame[by], rows.labels)
+    sent = slice(None) if rows.count == len(frame) else np.isin(frame[by].values, rows.labels)
     _, piece, *_ = more
     add_codes(rows, arrays, sent, is_first=not piece)
     return _with_meaning(rows, frame)

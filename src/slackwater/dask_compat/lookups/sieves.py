@@ -76,7 +76,7 @@ def sifted(frame: Any, sieve: Sieve | None, labels: Any, by: str, outputs: int) 
     except UnlikeKeysError:
         return frame
     spare = np.full(outputs, SPARE_ROWS, np.uint8)
-    call("pass_spare", len(passes), np.ascontiguousarray(frame[by], np.uint32), spare, passes)
+    call("pass_spare", len(passes), np.asarray(frame[by].values, np.uint32, "C"), spare, passes)
     return frame if passes.all() else frame.take(np.flatnonzero(passes))
 
 

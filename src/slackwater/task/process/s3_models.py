@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import functools
 import importlib
+import os
 from typing import Any
 
 
@@ -32,10 +33,11 @@ def _load_certificates() -> None:
     """The usual ones, which take 60 ms even if a client then has no use for TLS."""
     kind = importlib.import_module("aiobotocore.httpsession").AIOHTTPSession
     build = kind._build_ssl_contexts
-    usual = build(kind(), None)
+    bundle = os.getenv("AWS_CA_BUNDLE") or os.getenv("REQUESTS_CA_BUNDLE") or True  # as botocore's
+    usual = build(kind(verify=bundle), None)
 
     def build_contexts(session: Any, proxy_url: str | None) -> Any:
-        is_usual = session._verify is True and not (session._cert_file or proxy_url)
+        is_usual = session._verify == bundle and not (session._cert_file or proxy_url)
         return usual if is_usual else build(session, proxy_url)
 
     kind._build_ssl_contexts = build_contexts

@@ -18,6 +18,15 @@ from slackwater.task.process import s3_models
 from slackwater.task.uploads.reads import Reads
 from slackwater.task.uploads.reloads import Reloads
 
+# Our modules that a library's tasks name, and that would cost each process a tenth of a second.
+_USED_WITH = {
+    "dask.dataframe": (
+        "dask_compat.batches.parquet",
+        "dask_compat.batches.joins",
+        "dask_compat.writing.drafts",
+    )
+}
+
 ARCHIVES = (".zip", ".egg", ".whl")
 MODULES = (".py", ".pyc", ".so")
 _VITAL = {*sys.stdlib_module_names, "slackwater"}
@@ -185,6 +194,8 @@ class Code:
                 importlib.import_module(module)
                 if module == "s3fs":
                     s3_models.load_for_forks()
+                for ours in _USED_WITH.get(module, ()):
+                    importlib.import_module(f"slackwater.{ours}")
         self.use(files)
 
     def after_fork(self) -> None:

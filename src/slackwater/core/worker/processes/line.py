@@ -327,7 +327,8 @@ class Line:
         if not self.is_early and (is_busy or self.epoch or self.plugins):
             return
         before = set(self._shared)
-        self.note_import(*modules, least_spared=1)  # as even one slot then starts sooner
+        is_slow = "pandas" in modules or "s3fs" in modules  # so even one slot then starts sooner
+        self.note_import(*modules, least_spared=int(is_slow))
         self.is_early |= bool(new := self._shared - before)
         for each in self._tree.leaves:  # which would import them too, unless a fork took its place
             spared = sum(map(LIBRARIES.__getitem__, new - each.imported))
