@@ -27,6 +27,8 @@ KEYS = [
     lambda n: pd.arrays.IntegerArray(n, n % 7 == 0),
     lambda n: pd.Categorical(n, range(-2, 5000)),
     lambda n: n.astype("M8[s]"),
+    lambda n: np.where(n == 2, np.timedelta64("NaT"), (n << 30).astype("m8[us]")),
+    lambda n: pd.to_datetime(n << 40, utc=True).array,
 ]
 ODD = [np.nan, np.nan, -0.0, np.inf, -np.inf, 3e38, 1.7e308]
 

@@ -29,7 +29,10 @@ def _numbered(keys: Any) -> tuple[Any, Any] | None:
     """Each row's group, and the groups' keys. None if pandas is to find them."""
     if not LEAST_ROWS <= len(keys) < MOST_ROWS or imported("pyarrow") is None:
         return None
-    if type(keys) is not imported("numpy").ndarray or keys.ndim != 1 or keys.dtype not in _NUMBERED:
+    if type(keys) is not (np := imported("numpy")).ndarray or keys.ndim != 1:
+        return None
+    is_time = keys.dtype.kind in "mM" and keys.dtype.isnative and not np.isnat(keys).any()
+    if not (is_time or keys.dtype in _NUMBERED):
         return None
     from slackwater.exchange.index import numbered
 
@@ -42,7 +45,8 @@ def _change_factorize(module: Any) -> None:
 
     @functools.wraps(own)
     def factorize_array(values: Any, *args: Any, **options: Any) -> Any:
-        has_nulls = options.get("mask") is not None or options.get("na_value") is not None
+        has_value = options.get("na_value") is not None and values.dtype.kind not in "mM"
+        has_nulls = has_value or options.get("mask") is not None
         return (not (args or has_nulls) and _numbered(values)) or own(values, *args, **options)
 
     module.factorize_array = factorize_array
