@@ -199,6 +199,11 @@ class _Filling(pickle.Unpickler):
         return next(self._row)
 
 
+def steps_in(payload: bytes) -> Any:
+    loaded = pickle.loads(payload)
+    return _Filling(loaded[0], loaded[1:]).load() if type(loaded) is tuple else loaded
+
+
 def load(payload: bytes) -> list[Step]:
     """Begins a task, but runs none of its code: a step reports a missing module itself."""
     while _added_attributes:
@@ -208,9 +213,7 @@ def load(payload: bytes) -> list[Step]:
     if until_unloaded:
         unload()
     _loaded.clear()
-    if type(loaded := pickle.loads(payload)) is tuple:
-        loaded = _Filling(loaded[0], loaded[1:]).load()
-    steps = list(itertools.starmap(Step, loaded))
+    steps = list(itertools.starmap(Step, steps_in(payload)))
     if steps and (way := steps[0].keeps_views) < views.TODAYS_WAY:
         for switch in views.FORMER_WAYS[way:]:
             switch.set(True)

@@ -2,8 +2,6 @@
 
 import os
 
-import pytest
-
 from slackwater import Client, get_client
 from slackwater.config.settings import SchedulerSettings
 from tests.deploy.processes import eventually, free_port
@@ -77,9 +75,6 @@ with slackwater.Client():
 """
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/lost-script-repeats-the-night.md"
-)
 def test_a_restarted_script_finds_what_its_first_run_had_computed(fleet):
     fleet.start(1, cap="512MiB")
     os.mkfifo(pipe := fleet.folder / "runs")

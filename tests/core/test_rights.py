@@ -54,6 +54,7 @@ QUESTIONS = {
     "cancel_job": ({"job": "2-0"}, OWNERS),
     "resume_job": ({"job": "2-0"}, OWNERS),
     "script": ({"step": {"type": "List"}}, EVERYONE),  # test_scripts.py has the other steps
+    "recall": ({"step": {"type": "Clear", "user": "ann"}}, OWNERS),
     "retire": ({"workers": []}, OPERATORS),
     "give_up": ({"workers": []}, OPERATORS),
     "unclaimed": ({}, EVERYONE),

@@ -174,6 +174,11 @@ def build_parser() -> Parser:
     shared.set_defaults(module="shared")
     shared.add_argument("--clear", metavar="NAME", nargs="+", help="empty it, or end its leases")
 
+    cache = question("cache", "list or clear the results that `dask.annotate(cache=...)` keeps")
+    cache.set_defaults(module="cache")
+    cache.add_argument("action", choices=["list", "clear"], type=str.lower)
+    cache.add_argument("--user", default="", help="whose (default: `list` all, `clear` your own)")
+
     backup = command("backup", "backup", "copy a running scheduler's state to a new folder here")
     backup.add_argument("folder", metavar="FOLDER", help="it appears only once it is whole")
     backup.add_argument("--address", help=ADDRESS_HELP)

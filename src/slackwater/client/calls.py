@@ -8,6 +8,7 @@ from functools import cached_property
 from typing import Any, TypeVar
 
 from dask.utils import funcname
+from msgspec.structs import replace
 
 from slackwater.client import work
 from slackwater.client.arguments import (
@@ -24,6 +25,7 @@ from slackwater.client.executor import ClientExecutor
 from slackwater.client.futures import Future
 from slackwater.client.gangs import Gangs, new_gang
 from slackwater.client.naming import call_token, shared_token, token_of, unique_token
+from slackwater.dask_compat.lifetimes import current_lifetime
 from slackwater.dask_compat.marks import current_mark
 from slackwater.graph.annotations import resource_amounts
 from slackwater.protocol.clients import Options
@@ -54,6 +56,7 @@ class Calling(Connection):
         """
         _check_call("submit", func, kwargs, workers, allow_other_workers)
         options = task_options(workers, allow_other_workers, retries, priority, resources)
+        options = _with_cache(options, pure)
         if options is not None and options.workers:
             options = self._gangs.options_for(func, kwargs, options)
         reading = already_read.set(set())
@@ -84,6 +87,7 @@ class Calling(Connection):
         if not iterables:
             raise TypeError("map needs at least one iterable")
         options = task_options(workers, allow_other_workers, retries, priority, resources)
+        options = _with_cache(options, pure)
         rows = list(zip(*iterables, strict=False))
         if key is None or isinstance(key, str):
             keys = list(self._call_keys(key or funcname(func), func, rows, kwargs, pure))
@@ -137,7 +141,8 @@ class Calling(Connection):
 
         def submit(func: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Future[Any]:
             key = next(self._call_keys(funcname(func), func, [args], kwargs, pure))
-            return work.submit_calls(self, func, [(key, args, kwargs)], options)[0]
+            own = _with_cache(options, pure)
+            return work.submit_calls(self, func, [(key, args, kwargs)], own)[0]
 
         return ClientExecutor(submit)
 
@@ -174,6 +179,11 @@ class Calling(Connection):
     @cached_property
     def _gangs(self) -> Gangs:
         return Gangs()
+
+
+def _with_cache(options: Options | None, pure: bool) -> Options | None:
+    seconds = current_lifetime() if pure else 0
+    return replace(options or Options(), cache=seconds) if seconds else options
 
 
 def _check_call(

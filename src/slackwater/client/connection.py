@@ -19,6 +19,7 @@ from slackwater.client.arguments import Timeout, refuse, seconds
 from slackwater.client.asynchronous import MaybeAsynchronous, in_thread, outcome, start_thread
 from slackwater.client.futures import futures_of, usable
 from slackwater.client.kits import Kits, noted_options, sent_sources
+from slackwater.client.recall import replay
 from slackwater.client.session.link import Link
 from slackwater.client.session.outgoing import UNNUMBERED, pieces
 from slackwater.client.session.state import Session
@@ -205,7 +206,10 @@ class Connection(MaybeAsynchronous):
 
     def ask(self, verb: str, /, **arguments: Any) -> Any:
         """Puts a question or an operator's order to the scheduler, after all earlier work."""
-        return self.session.ask(verb, arguments)
+        answer = self.session.ask(verb, arguments)
+        if verb == "size" and replay.current:
+            return replay.current.size(self.session, answer)
+        return answer
 
     def cancel(
         self, futures: Any, *, reason: str | None = None, msg: str | None = None, **unsupported: Any

@@ -33,12 +33,14 @@ from slackwater.protocol.scripts import HEAD_BYTES, PIECE_BYTES, TAIL_BYTES
 from slackwater.protocol.slots import Access
 from slackwater.runtime.measures import command_line, process_tree
 from slackwater.runtime.worker.ties import tied
+from slackwater.system.changes import Changes
 from slackwater.system.kinship import die_with_parent
 from slackwater.system.linux import pidfd_open
 from slackwater.task import worker
 
 PAUSE_SECONDS = 0.1  # between pieces, so that no script's output can fill the scheduler's time
 RETRY_SECONDS = 1.0
+CHANGES = "changes"  # the log, in its folder
 
 
 class ScriptFailed(Exception):
@@ -75,6 +77,19 @@ def _drive(program: Program, home: Path) -> None:
                     _insist(client, steps.Write(access.key, runner, *piece))
                     backlog.ended.wait(PAUSE_SECONDS)
 
+        def report_removals() -> None:
+            changes, reported = Changes(variables[steps.CHANGES_VARIABLE]), 0
+            with contextlib.suppress(CancelledError, ClusterError, FileNotFoundError):
+                while not backlog.ended.wait(PAUSE_SECONDS):
+                    if (place := changes.read()) > reported:
+                        _insist(client, steps.Undone(access.key, runner, reported := place))
+
+        variables = _environment(access, permit)
+        if permit.restarts:
+            (log := home / CHANGES).touch()
+            variables[steps.CHANGES_VARIABLE] = str(log)
+            variables[steps.REPLAY_VARIABLE] = f"{os.getpid()} {access.key} {runner} {permit.run}"
+            threading.Thread(target=report_removals, name="slackwater-changes", daemon=True).start()
         forwarding = threading.Thread(target=forward, name="slackwater-script", daemon=True)
         forwarding.start()
         rest = None
@@ -83,7 +98,7 @@ def _drive(program: Program, home: Path) -> None:
                 command = [sys.executable, str(home / os.fsdecode(program.path))]
                 command += map(os.fsdecode, program.arguments)
                 began = time.monotonic()
-                code = _run(command, folder, _environment(access, permit), backlog)
+                code = _run(command, folder, variables, backlog)
                 seconds = time.monotonic() - began
             if (rest := backlog.take_rest()) is not None:
                 worker.task.leave_with_worker(ScriptEnded(access.key, runner, code, rest, seconds))

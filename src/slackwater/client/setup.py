@@ -26,6 +26,7 @@ from slackwater.client.futures import Future, await_ends
 from slackwater.client.kits import unchecked
 from slackwater.client.naming import unique_token
 from slackwater.client.operations import Operations
+from slackwater.client.recall import replay
 from slackwater.client.remote import Remote
 from slackwater.client.session.outgoing import UNNUMBERED
 from slackwater.client.waiting import fire_and_forget
@@ -77,6 +78,8 @@ class SettingUp(Operations):
             raise ValueError(f"on_error must be one of {ON_ERROR}, not {on_error!r}")
         writes.changes_shared_state()
         arguments = (function, _takes_worker(function) and "dask_worker" not in kwargs, *args)
+        if type(function) is not Remote:
+            replay.note_set_up((arguments, kwargs))
         name = f"{funcname(function)}-{unique_token()}"
         futures: dict[str, Future[Any]] = {}
         for index, address in enumerate(self._addresses(workers)):
@@ -122,6 +125,7 @@ class SettingUp(Operations):
                 f"{MAX_FILE_BYTES:,}; have its setup method load the data"
             )
         writes.changes_shared_state()
+        replay.note_set_up(plugin)
         self.session.commit(UploadFile(UNNUMBERED, plugin_file(name), content))
         try:
             outcomes = self._run_on_those_that_stay(_CHECK_PLUGIN, name)
@@ -186,6 +190,7 @@ class SettingUp(Operations):
     def _withdraw(self, name: str, owner: str = "") -> None:
         """Asks no worker, as its set-up may be hanging."""
         writes.changes_shared_state()
+        replay.note_set_up(None)
         try:
             self.session.commit(UploadFile(UNNUMBERED, plugin_file(name, owner), b""))
         except LimitExceeded as error:

@@ -16,6 +16,7 @@ from slackwater.client.connection import Connection
 from slackwater.client.errors import LimitExceeded, as_exception
 from slackwater.client.futures import Future, await_ends
 from slackwater.client.naming import token_of, unique_token
+from slackwater.client.recall import replay
 from slackwater.client.reloads import note_sources
 from slackwater.client.session.outgoing import UNNUMBERED
 from slackwater.client.session.state import Session
@@ -70,6 +71,7 @@ class Shipping(Connection):
         if is_small:
             contents = path.read_bytes()
             writes.changes_shared_state()
+            replay.note_set_up((path.name, contents))
             self.session.commit(UploadFile(UNNUMBERED, path.name, contents))
             others = {name: it for name, it in self._uploaded.items() if name != path.name}
             self._uploaded = others | {path.name: token_of(contents)}

@@ -90,6 +90,9 @@ class SchedulerSettings:
         256 * MIB, "most bytes saved of a user's large results with side effects", size=True
     )
     saved_total: int = _setting(4 * GIB, "the same, for all users together", size=True)
+    cache_per_user: int = _setting(
+        1024 * GIB, "most bytes of a user's cached results in the store", size=True
+    )
     # With etcd, a standby takes over in seconds from a scheduler whose machine or disk is lost.
     # It is off since it needs etcd and a second machine, and each acknowledgement waits for both.
     # Turn it on where jobs or published data must outlive that machine. See journal/standby.md.

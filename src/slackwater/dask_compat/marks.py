@@ -24,6 +24,7 @@ from dask.utils import funcname
 from slackwater.dask_compat.diverting import divert
 from slackwater.dask_compat.expansion.reductions import Reduction
 from slackwater.dask_compat.expansion.templates import Template, make_task
+from slackwater.dask_compat.lifetimes import CACHE, current_lifetime
 from slackwater.dask_compat.private import execute_subgraph
 
 ANNOTATIONS = ("once", "repeatable")
@@ -157,7 +158,7 @@ def install_for_windows(module: Any) -> None:
 
 def _init_frame(original: Any, frame: Any, expr: Any) -> None:
     """Dask would warn that the marks are ignored."""
-    if (annotations := get_annotations()) and annotations.keys() <= {*ANNOTATIONS}:
+    if (annotations := get_annotations()) and annotations.keys() <= {*ANNOTATIONS, CACHE}:
         frame._expr = expr
     else:
         original(frame, expr)
@@ -175,6 +176,19 @@ _FUNCTIONS = frozenset({"func", "function", "arg", "chunk", "combine", "aggregat
 
 
 def _with_marked_functions(original: Any, /, *args: Any, **kwargs: Any) -> Any:
+    return _cached_if_asked(_marking_functions, original, *args, **kwargs)
+
+
+def _cached_if_asked(original: Any, /, *args: Any, **kwargs: Any) -> Any:
+    made = original(*args, **kwargs)
+    if not (seconds := current_lifetime()):
+        return made
+    from slackwater.dask_compat.cached_frames import as_cached
+
+    return as_cached(made, seconds)
+
+
+def _marking_functions(original: Any, /, *args: Any, **kwargs: Any) -> Any:
     if not (mark := current_mark()):
         return original(*args, **kwargs)
 

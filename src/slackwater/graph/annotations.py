@@ -12,12 +12,13 @@ import msgspec
 import numpy as np
 
 from slackwater.dask_compat import marks
+from slackwater.dask_compat.lifetimes import lifetime_of
 from slackwater.graph.batch import GraphError
 from slackwater.graph.edges import Numbers
 from slackwater.graph.topology import Topology
 from slackwater.protocol.clients import Options
 
-SUPPORTED = ("priority", "retries", "workers", "allow_other_workers", "resources")
+SUPPORTED = ("priority", "retries", "workers", "allow_other_workers", "resources", "cache")
 MOST_OF_A_RESOURCE = 1e30
 
 
@@ -75,6 +76,8 @@ def resource_amounts(given: Any) -> dict[str, float]:
 def _clean(name: str, value: Any) -> Any:
     if name == "resources":
         return resource_amounts(value)
+    if name == "cache":
+        return lifetime_of(value)
     if name == "allow_other_workers":
         return bool(value)
     if name == "workers":

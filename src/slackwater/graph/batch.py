@@ -20,6 +20,8 @@ Reserve = Callable[[int], int]  # returns the first of n fresh consecutive clust
 Share = Callable[["Serialized", Callable[[], int]], int]
 # How to pickle a handle, if not as a reference to its result.
 REDUCE_HANDLE: ContextVar[Callable[[Handle], Any] | None] = ContextVar("reduce", default=None)
+# Is shown each value that is pickled, after its pickle or its literal's key.
+NOTE_VALUE: ContextVar[Callable[[bytes | int, Any], None] | None] = ContextVar("note", default=None)
 
 
 class GraphError(ValueError):
@@ -82,6 +84,12 @@ class Batch:
     uploads: list[tuple[int, Serialized]] = field(default_factory=list)
     contents: dict[int, list[int]] = field(default_factory=dict)  # the futures in its literals
     owners: list[Any] = field(default_factory=list)  # of files that its arguments name
+    names: bytes = b""  # see Submit
+
+
+def note_value(sent_as: bytes | int, value: Any) -> None:
+    if note := NOTE_VALUE.get():
+        note(sent_as, value)
 
 
 def split(batch: Batch) -> list[Batch]:
@@ -112,4 +120,8 @@ def split(batch: Batch) -> list[Batch]:
 
 
 def _result_keys(batch: Batch) -> list[int]:
-    return [task.key + at for task in batch.tasks for at in range(len(task.sections) or 1)]
+    return [key for task in batch.tasks for key in result_keys(task)]
+
+
+def result_keys(task: TaskSpec) -> range:
+    return range(task.key, task.key + (len(task.sections) or 1))

@@ -6,7 +6,7 @@ from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Seq
 from typing import Any
 
 from slackwater.graph import native
-from slackwater.graph.batch import Batch, Reserve, Share
+from slackwater.graph.batch import Batch, Reserve, Share, note_value
 from slackwater.graph.encoding import EncodedStep, Encoder, Scope, unpicklable
 from slackwater.graph.filling import Filler
 from slackwater.graph.groups import group_of
@@ -65,6 +65,7 @@ def compile_literals(values: Iterable[tuple[Hashable, Any]], reserve: Reserve) -
             raise unpicklable(name_of(name), error) from error
         number = filler.batch.outputs[name] = reserve(1)
         filler.add_literal(number, name_of(name), group_of(name), data, uses=0, steps=1)
+        note_value(number, value)
         if filler.full:
             yield from filler.flush(last=True)
     if filler.batch.tasks:

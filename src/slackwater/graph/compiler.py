@@ -21,7 +21,7 @@ from slackwater.dask_compat.private import HLGExpr
 from slackwater.exchange.declaring import Meeting
 from slackwater.graph import aliases, bags, deals, hazards, slices, transposes
 from slackwater.graph.annotations import SUPPORTED, assign_options
-from slackwater.graph.batch import Batch, BuriedHandle, GraphError, Handle, Reserve
+from slackwater.graph.batch import Batch, BuriedHandle, GraphError, Handle, Reserve, note_value
 from slackwater.graph.edges import Edges, Numbers, compact
 from slackwater.graph.encoding import (
     EncodedStep,
@@ -38,7 +38,7 @@ from slackwater.graph.gathering import Gathering
 from slackwater.graph.grids import FEW, Place, Team
 from slackwater.graph.groups import group_of
 from slackwater.graph.layers import Layers
-from slackwater.graph.marks import assign_marks, is_marked
+from slackwater.graph.marks import assign_marks, is_marked, lifetimes
 from slackwater.graph.moulds import BLANK, OrderedChains, blank_node
 from slackwater.graph.nodes import name_of
 from slackwater.graph.ordering import Cycle, Sizes, just_in_time, order
@@ -179,6 +179,8 @@ class Compiled:
         self._topology, self._reserve, self._layers = topology, reserve, Layers()
         self._blocks_of = exchanges.blocks_of
         self._choices, self._kinds = choices, None if kinds is None else compact(kinds)
+        self._lifetimes = lifetimes(topology)
+        self.is_cached = bool(self._lifetimes) or any(each and each.cache for each in choices)
         hazards.refuse_disk_shuffle(topology)
 
         def is_block(number: int) -> bool:
@@ -188,7 +190,7 @@ class Compiled:
         alone = np.array([bool(each and (each.retries or each.once)) for each in choices])
         alone = alone.repeat(len(topology.live)) if kinds is None else alone[kinds]
         self._writers = writers
-        effects = np.array([*self._writers, *procedures(topology)], np.int32)
+        effects = np.array([*self._writers, *self._lifetimes, *procedures(topology)], np.int32)
         ends = np.concatenate([topology.outputs, effects])
         chains = fuse(topology.edges, topology.live, ends, apart, is_block, alone)
         computed = topology.outputs[topology.live[topology.outputs]]
@@ -235,7 +237,8 @@ class Compiled:
             placed = place[topology.target[list(exchanges.teams)]].tolist()
             pairs = zip(placed, exchanges.teams.values(), strict=True)
             self._teams = {first + at: team for at, team in pairs if at >= 0}
-        self._are_alike = not (self._kinds or self._writers or self._homes or self._teams)
+        apart_by = self._kinds, self._writers, self._lifetimes, self._homes, self._teams
+        self._are_alike = not any(apart_by)
         self._sources = memoryview(_sources(topology, last_nodes, first))
         by_node = self._previous, self._starts, self._references, topology.rows, self._sources
         arrays = map(_address, (self._last_nodes, self._uses, *by_node))
@@ -322,6 +325,7 @@ class Compiled:
             try:
                 data = loans.lend(node.value, serialize(node.value), encoder.filler.batch.owners)
                 encoder.filler.add_literal(key, name, group, data, self._uses[place], 1)
+                note_value(key, node.value)
                 return None
             except BuriedHandle:
                 pass
@@ -351,6 +355,8 @@ class Compiled:
         options = self._choices[self._kinds[last] if self._kinds else 0]
         if last in self._writers:
             options = replace(options or Options(), writes=True, opens=self._writers[last])
+        if last in self._lifetimes:
+            options = replace(options or Options(), cache=self._lifetimes[last])
         if team := self._homes.get(last):
             options = replace(options or Options(), team=team)
         elif self._teams:

@@ -20,7 +20,14 @@ from msgspec.structs import replace
 from slackwater.config.limits import KIB, MAX_PAYLOAD_BYTES
 from slackwater.dask_compat.expansion.templates import Template
 from slackwater.graph import hazards, native
-from slackwater.graph.batch import REDUCE_HANDLE, BuriedHandle, GraphError, Handle, Share
+from slackwater.graph.batch import (
+    REDUCE_HANDLE,
+    BuriedHandle,
+    GraphError,
+    Handle,
+    Share,
+    note_value,
+)
 from slackwater.graph.filling import Filler
 from slackwater.graph.moulds import Moulds
 from slackwater.graph.nodes import (
@@ -359,9 +366,11 @@ class Encoder:
             if self._futures:
                 self.filler.batch.contents[key], self._futures = list(self._futures), {}
             self._large[id(value)] = key, value
+            note_value(key, sent)
             return scope.take(key)
         expression = CACHED if _is_function(sent) else FRESH, data.tobytes()
         hazards.check_pickle(expression[1])
+        note_value(expression[1], sent)
         if len(self._small) >= MEMO_ENTRIES:
             self._small.clear()
         if not isinstance(value, GraphNode | TaskRef):  # elsewhere, these mean their results

@@ -6,6 +6,7 @@ from collections.abc import Hashable, Mapping, Sequence
 from itertools import chain
 from typing import Any
 
+from dask.base import get_annotations
 from dask.core import flatten
 from dask.highlevelgraph import HighLevelGraph
 from dask.utils import ensure_dict
@@ -16,6 +17,7 @@ from slackwater.dask_compat.expansion import culled, expanding
 from slackwater.dask_compat.expansion.folded import Graph, folding, take_layers
 from slackwater.dask_compat.expansion.rows import settled
 from slackwater.dask_compat.expansion.sizes import can_be_folded, layered_parts
+from slackwater.dask_compat.lifetimes import CACHE
 from slackwater.graph.columns import fuse_columns
 
 Annotations = dict[str, dict[Hashable, Any]]
@@ -50,7 +52,10 @@ def materialise(
 
 
 def _is_annotated(graph: HighLevelGraph) -> bool:
-    return any({*(layer.annotations or ())} - {SPAN} for layer in graph.layers.values())
+    """A cache that the computation itself asks for applies to every task in any case."""
+    notes = [layer.annotations for layer in graph.layers.values() if layer.annotations]
+    cache = get_annotations().get(CACHE)
+    return any({*each} - {SPAN, CACHE} or each.get(CACHE, cache) != cache for each in notes)
 
 
 def span_of(graph: Any) -> Any:

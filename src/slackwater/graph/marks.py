@@ -13,6 +13,7 @@ from dask.utils import apply
 from msgspec.structs import replace
 
 from slackwater.dask_compat.expansion.templates import Template
+from slackwater.dask_compat.lifetimes import cached
 from slackwater.dask_compat.marks import Mark, Marked
 from slackwater.dask_compat.writing.known import rule_for
 from slackwater.graph.batch import GraphError
@@ -76,6 +77,15 @@ def assign_marks(
         for pair, first in zip(distinct.tolist(), firsts.tolist(), strict=True)
     ]
     return refined, numbers.astype(np.int32), writers
+
+
+def lifetimes(topology: Topology) -> dict[int, int]:
+    """The seconds of each node that ends a cached step of a dataframe."""
+    if not any(each is cached for each in topology.functions):
+        return {}
+    seconds = topology.by_node(lambda n: n.args[1] if type(n) is Task and n.func is cached else 0)
+    found = np.flatnonzero((seconds != 0) & topology.live)
+    return dict(zip(found.tolist(), seconds[found].tolist(), strict=True))
 
 
 def is_marked(node: Any) -> bool:

@@ -17,6 +17,7 @@ from slackwater.observe.text import (
     size_text,
     table_text,
 )
+from slackwater.protocol.recall import HITS
 from slackwater.protocol.views import GroupReport, Report, TaskTime
 
 USES = {  # field of SlotTime: label
@@ -66,6 +67,12 @@ def figures(report: Report) -> dict[str, str]:
         "recomputed": count_text(total_of(report, "recomputed"), "task"),
         "started again": count_text(total_of(report, "restarts"), "task"),
     }
+
+
+def cache_text(outcomes: dict[str, int]) -> str:
+    misses = [f"{count:,} {why}" for why, count in outcomes.items() if why != HITS and count]
+    hits = f"{outcomes.get(HITS, 0):,} of {count_text(sum(outcomes.values()), 'task')} {HITS}"
+    return f"{hits}; the others: {'; '.join(misses)}" if misses else hits
 
 
 def slot_shares(report: Report) -> dict[str, float]:
@@ -152,6 +159,7 @@ def _text(report: Report) -> str:
         "",
         *[f"Slot time: {shares}"] * bool(shares),
         ", ".join(f"{value} {name}" for name, value in figures(report).items()),
+        *([cache_text(report.cache)] if report.cache else []),
     ]
     columns = group_columns(groups)
     table = table_text(

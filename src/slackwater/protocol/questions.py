@@ -7,6 +7,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta, Struct
 
+from slackwater.protocol import recall
 from slackwater.protocol.base import TASK_TICKET
 from slackwater.protocol.clients import Key
 from slackwater.protocol.scripts import Step
@@ -151,6 +152,10 @@ class Script(Question):
     step: Step
 
 
+class Recall(Question):
+    step: recall.Step
+
+
 class Users(Question):
     pass
 
@@ -220,6 +225,7 @@ VERBS: dict[str, type[Question]] = {
     "cancel_job": CancelJob,
     "resume_job": ResumeJob,
     "script": Script,
+    "recall": Recall,
     "users": Users,
     "set_user": SetUser,
     "trust_tokens": TrustTokens,

@@ -15,6 +15,9 @@ PIECE_BYTES = 256 * KIB
 MOST_ID_CHARS = 200
 # Below the script's own tasks, which are then as cheap as a laptop's: see `Options.depth`.
 DRIVER_DEPTH = -1
+# In a script that may be restarted: its driver's process, key and runner, and the run's number.
+REPLAY_VARIABLE = "_SLACKWATER_REPLAY"
+CHANGES_VARIABLE = "_SLACKWATER_CHANGES"  # and the path of its log: see system/changes.py
 
 State = Literal["queued", "running", "finished", "failed", "cancelled"]
 
@@ -82,7 +85,15 @@ class Exit(_Step):
     seconds: Annotated[float, Meta(ge=0, le=1e9)] = 0.0  # for which it ran
 
 
-Step = Adopt | Find | List | Read | Wait | Begin | Write | Exit
+class Undone(_Step):
+    """The script has removed something, so what its tasks have written so far may be gone."""
+
+    key: Key
+    runner: Key
+    place: Count  # in this run's log of changes
+
+
+Step = Adopt | Find | List | Read | Wait | Begin | Write | Exit | Undone
 
 
 class Permit(Struct):
@@ -90,6 +101,7 @@ class Permit(Struct):
     run: int  # from 1
     start: int  # of this run's output
     lost: str  # why the run before it ended
+    restarts: int = 0
 
 
 class Excerpt(Struct):

@@ -344,3 +344,4 @@ class Report(Struct):
     unserved: float = 0.0  # seconds in which the cluster had no workers, or no scheduler
     slow: list[str] = []  # machines that were slow while it ran, each with what was
     is_script: bool = False  # a submitted one, which holds no slot, so counts as blocked
+    cache: dict[str, int] = {}  # its cached tasks, by `protocol.recall.OUTCOMES`

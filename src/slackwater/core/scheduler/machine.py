@@ -76,7 +76,7 @@ class SchedulerMachine:
         engine.storing.found_old = engine.folder_is_old
         self.reports = reports = Reports(engine, durable)
         self.questions = questions = Questions(engine, durable, names, reports)
-        intake = Intake(engine, durable, names)
+        intake = Intake(engine, durable, names, questions.recall)
         self.coordination = coordination = Coordination(
             cluster, durable, engine.quota, names, engine.states.strays
         )
@@ -307,6 +307,7 @@ class SchedulerMachine:
         if self.engine.recovery.is_ending:
             return self.interlude.begin()
         self.questions.pursue()
+        self.questions.recall.tick()
         self.coordination.tick()
         if (elapsed := cluster.now - self._cycled) >= cluster.settings.policy_interval:
             longest = cluster.settings.policy_interval + LONGEST_TICK
@@ -320,6 +321,7 @@ class SchedulerMachine:
         self.engine.cycle(elapsed)
         self.clients.cycle(elapsed)
         self.questions.scripts.drivers.cycle()
+        self.questions.recall.cycle()
         self.coordination.cycle(elapsed if self.clients.hears_anyone else 0.0)
         self.links.cycle(elapsed)
         if self.cluster.now - self._swept > SWEEP_SECONDS and not self.cluster.recovering:

@@ -337,6 +337,7 @@ class Job:
     distinct: int = 0  # of one copy of each
     peak: int = 0
     slowed_by: dict[str, str] = field(default_factory=dict)  # machines, with what was slow there
+    recalled: dict[str, int] = field(default_factory=dict)  # as in Submit
     groups: dict[str, Group] = field(default_factory=dict)
     parked: dict[object, dict[int, None]] = field(default_factory=dict)  # see `core.state.notes`
     awaiting_user: list[int] = field(default_factory=list)  # keys: see `Restored`
@@ -369,6 +370,7 @@ class Session:
     latest_groups: dict[str, Group] = field(default_factory=dict)
     closing: set[int] = field(default_factory=set)  # jobs whose CloseJob it has yet to answer
     tasks: int = 0
+    has_effects: bool = False  # one of its tasks is marked
     reset_at: int = 0  # its last key before its latest Reset, or that of a client above it
     parent: int = 0  # the session whose task it is in, once it has submitted something
     principal: User = field(default_factory=lambda: User(""))

@@ -61,6 +61,7 @@ class Shelf(IntEnum):
     KEYS = 35  # tokens, and who may use which environment
     SCRIPT = 40  # name: its driver's key
     OUTPUT = 41  # name: a number of its own; a piece of what a script has printed
+    CACHE = 42  # name: its first key, or a hash of its user if it has none
 
 
 PRESENT, DRAINED, GIVEN_UP = range(3)  # the first are waited for after a restart
@@ -194,6 +195,20 @@ class StoredScript(Struct, array_like=True):
     output_bytes: int = 0  # once it has ended
     seconds: float | None = None  # of the runs that are over. Folders before format 6 lack it
     running_since: float = 0.0
+    undone: dict[int, int] = {}  # for each session, the last key whose effects may be gone
+    undone_by: tuple[int, int] = (0, 0)  # the runner and the place in its log
+
+
+class StoredCache(Struct, array_like=True):
+    """Some results of one job that the cache keeps."""
+
+    user: str
+    job: str
+    name: str
+    keys: list[int]
+    size: int
+    expires: float
+    cleared: float = 0.0  # if it has no keys: nothing of its user's from before then is found
 
 
 class StoredOutput(Struct, array_like=True, gc=False):
@@ -273,6 +288,7 @@ class StoredAccount(Struct, array_like=True):
     series: list[tuple[tuple[int, str], bytes]]  # of 32-bit floats
     slowed_by: dict[str, str] = {}
     retried_error: JobError | None = None
+    recalled: dict[str, int] = {}
 
 
 class StoredJob(Struct, array_like=True, gc=False):
@@ -330,6 +346,7 @@ _DECODERS: dict[int, Decoder[Any]] = {
     Shelf.PAST_DAY: Decoder(StoredDay),
     Shelf.SCRIPT: Decoder(StoredScript),
     Shelf.OUTPUT: Decoder(StoredOutput),
+    Shelf.CACHE: Decoder(StoredCache),
 }
 
 

@@ -17,7 +17,7 @@ from dask.dataframe.dask_expr._reductions import TreeReduce
 from dask.dataframe.dask_expr._repartition import RepartitionToFewer
 from dask.dataframe.dask_expr.io.parquet import ToParquetData
 from dask.dataframe.io.parquet.arrow import ArrowDatasetEngine
-from dask.task_spec import List, Task, TaskRef
+from dask.task_spec import GraphNode, List, Task, TaskRef
 from dask.tokenize import tokenize
 from dask.utils import apply
 
@@ -166,7 +166,8 @@ class Pipelines:
         if len(plan.results) > 1:
             tasks["results"] = List(*(TaskRef((each._name, 0)) for each in plan.results))
         taken = {key for task in tasks.values() for key in task.dependencies} - tasks.keys()
-        keys = sorted(taken - {PARTS}, key=str)
+        used = dict.fromkeys(key for task in tasks.values() for key in _keys_in(task))
+        keys = [key for key in used if key in taken and key != PARTS]
         labels = {(each._name, 0): steps.labels_of(each) for each in members}
 
         def taken_as(key: Any) -> Any:
@@ -314,6 +315,16 @@ def _other_name(name: str, *more: str) -> str:
 
 def _is_marked(expr: Any) -> bool:
     return Marked in map(type, expr.operands)
+
+
+def _keys_in(node: Any) -> Iterator[Any]:
+    """In an order that no token has a say in, so that equal pipelines have equal names."""
+    if isinstance(node, TaskRef):
+        yield node.key
+    elif isinstance(node, Task):
+        for each in (*node.args, *node.kwargs.values()):
+            yield from _keys_in(each)
+    yield from sorted(node.dependencies, key=str) if isinstance(node, GraphNode) else ()
 
 
 def _has_cutter(expr: Any) -> bool:

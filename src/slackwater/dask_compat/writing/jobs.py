@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import secrets
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
@@ -11,10 +12,12 @@ from dask.base import compute, get_scheduler
 from dask.delayed import delayed
 
 CLEARING_SECONDS = 10  # for which a failed write's error waits, at each of two steps
+latest_tokens: deque[str] = deque(maxlen=4)  # which have no say in a task's name
 
 
 def new_token() -> str:
-    return secrets.token_hex(12)
+    latest_tokens.append(token := secrets.token_hex(12))
+    return token
 
 
 def call(function: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:

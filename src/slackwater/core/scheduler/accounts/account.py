@@ -106,6 +106,7 @@ class Account:
             step=self.series.step,
             series=self.series.packed(),
             slowed_by=job.slowed_by,
+            recalled=job.recalled,
             retried_error=job.retried_error,
         )
 
@@ -113,6 +114,7 @@ class Account:
         job = self.job
         job.started, job.peak = stored.started, max(job.peak, stored.peak)
         job.slowed_by = stored.slowed_by | job.slowed_by
+        job.recalled = stored.recalled | job.recalled
         job.retried_error = job.retried_error or stored.retried_error
         if job.was_retried and stored.error:  # perhaps since; then its tasks show how it ends
             job.retried_error = stored.error

@@ -44,7 +44,8 @@ def report_of(account: Account, cluster: Cluster) -> Report:
     total = SlotTime(*map(sum, zip(*map(astuple, steps), strict=True)))
     timeline = [SlotTime(*_averages(astuple(each), series.step)) for each in steps]
     causes = account.blocked, account.unserved, list(job.slowed_by.values())
-    return Report(view, job.peak, groups, total, series.step, timeline, *causes)
+    cache = {outcome: count for outcome, count in sorted(job.recalled.items()) if count}
+    return Report(view, job.peak, groups, total, series.step, timeline, *causes, cache=cache)
 
 
 def _averages(amounts: tuple[float, ...] | list[float], step: float) -> list[float]:

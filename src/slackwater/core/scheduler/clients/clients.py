@@ -146,10 +146,11 @@ class Clients:
         self._questions.abandon(session)
         self._coordination.disconnected(session)
         if any(isinstance(message, link.Goodbye) for message in connection.inbox):
-            self.end(session, for_good=True)
+            self.end(session, for_good=True, is_lost=False)
 
-    def end(self, session: Session, for_good: bool = False) -> None:
+    def end(self, session: Session, for_good: bool = False, is_lost: bool = True) -> None:
         self.leave(session)
+        self._questions.recall.ending(session, is_lost)
         self._in_tasks.pop(session, None)
         self._coordination.ended(session, for_good)
         if session.number in self._durable.sessions:
@@ -306,6 +307,7 @@ class Clients:
             case Coordinate():
                 self._coordination.ask(session, message)
             case link.Collect():
+                self._questions.recall.heritage.collecting(session, message.keys)
                 self._engine.delivery.collect(session, message)
             case link.Delivered():
                 for key, checksum in message.results:
@@ -321,7 +323,7 @@ class Clients:
             case link.Confirmed():
                 self._intake.confirmed(session, message.seq)
             case link.Goodbye():
-                self.end(session, for_good=True)
+                self.end(session, for_good=True, is_lost=False)
 
     def _not_made(self, keys: Collection[int]) -> set[int]:
         """As far as is recorded. Their Submit may be yet to come."""

@@ -14,6 +14,7 @@ from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.naming import plugins
 from slackwater.core.scheduler.naming.names import Names
 from slackwater.core.scheduler.placement.pacing import note_read
+from slackwater.core.scheduler.recall.steps import Recall
 from slackwater.core.state.facts import Fact
 from slackwater.core.state.records import Result, Session
 from slackwater.core.state.specs import Specs
@@ -23,6 +24,7 @@ from slackwater.protocol.base import Cause, Failure, session_of
 from slackwater.protocol.environments import NAME, parts
 from slackwater.protocol.kits import KIT_FILE
 from slackwater.protocol.plugins import PLUGIN_SUFFIX, owner_of
+from slackwater.protocol.recall import NAMED, OUTCOMES
 
 
 class NoRoom(Exception):
@@ -42,7 +44,7 @@ class _Mismatch(_Refusal):
 class Intake:
     """A change is committed whole or refused whole, and either way only once."""
 
-    def __init__(self, engine: Engine, durable: Durable, names: Names) -> None:
+    def __init__(self, engine: Engine, durable: Durable, names: Names, recall: Recall) -> None:
         self.busy: set[Session] = set()  # with a long change, which their next must wait for
         self._cluster = engine.cluster
         self._lifecycle = engine.lifecycle
@@ -54,6 +56,7 @@ class Intake:
         self._durable = durable
         self._holds = durable.holds
         self._names = names
+        self._recall = recall
         self._quota = engine.quota
         self._environments = engine.environments
 
@@ -142,7 +145,7 @@ class Intake:
                     self._advance(session, change.seq, link.Refused(change.seq, failure, gone))
             case link.Cancel():
                 for result in self._cluster.results(change.keys):
-                    if self._works_for(result.group.session, session):
+                    if self._may_cancel(result, session):
                         failure = Failure(Cause.CANCELLED, "was cancelled")
                         self._lifecycle.linger(result)
                         self._lifecycle.cancel(result, failure)
@@ -199,6 +202,11 @@ class Intake:
             self._release(session, [result.key for result in page])
             yield from self._lifecycle.chores.spend(len(page))
 
+    def _may_cancel(self, result: Result, client: Session) -> bool:
+        is_own = self._works_for(result.group.session, client)
+        is_own = is_own or bool(self._recall.heritage.script_of(result.task, client))
+        return is_own and not self._recall.caching.is_shared(result)
+
     def _works_for(self, session: Session | None, client: Session) -> bool:
         """Whether it is that client, or is in one of its tasks, however deep."""
         met = set[Session]()
@@ -226,11 +234,18 @@ class Intake:
                 )
             submit.user, submit.by_token = session.user, session.by_token
             submit.files = self._files_for(session, submit)
+            submit.named_at = self._cluster.now
+            if submit.script and not self._recall.heritage.admits(session, submit):
+                submit.script, submit.file_notes = 0, b""
+                submit.names = submit.names if submit.recalled else b""
             blob = batch_row(submit, specs.packed, len(specs.keys))
             uploaded = sum(size for _, size in specs.uploaded_literals())
             if objection := self._quota.objection(session.principal, len(blob), uploaded):
                 raise NoRoom(objection)
             self._durable.commit_batch(specs, blob)
+            recalled = session.jobs[submit.job].recalled
+            for outcome in submit.recalled.keys() & OUTCOMES.values():
+                recalled[outcome] = recalled.get(outcome, 0) + submit.recalled[outcome]
             self._names.work_accepted()
         self._release(session, submit.release)
 
@@ -250,6 +265,8 @@ class Intake:
         is_reused = len(keys) < len(specs.keys) or self._cluster.tasks.has_any(keys)
         if is_reused or specs.keys[0] in self._durable.batches:
             raise _Refusal("two tasks have the same key")
+        if len(specs.submit.names) not in (0, NAMED.size * len(keys)):
+            raise _Refusal("a batch must name all of its tasks, or none")
         groups = len(specs.submit.groups)
         for spec in specs.unusual:
             if spec.group >= groups:

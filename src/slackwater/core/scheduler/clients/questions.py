@@ -18,6 +18,7 @@ from slackwater.core.scheduler.clients.reports import Reports
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.naming.names import OLD_FOLDER, Names
+from slackwater.core.scheduler.recall.steps import Recall
 from slackwater.core.scheduler.scripts.steps import Scripts, is_promise
 from slackwater.core.state.records import DONE, FAILED, RUNNING, Job, Session, Task, Worker
 from slackwater.core.state.stored import Shelf, StoredUser
@@ -27,6 +28,7 @@ from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Answer, Ask, CloseJob, ToClient
 from slackwater.protocol.libraries import LIBRARIES, Expected
 from slackwater.protocol.parts import in_parts
+from slackwater.protocol.recall import Clear
 
 PURSUIT_SECONDS_A_COPY = 0.0001  # that is on its way, as orders look at each again
 PURSUIT_SECONDS_A_WORKER = 1e-4  # about ten times what one step of an order costs
@@ -66,6 +68,7 @@ class Questions:
         self.replicated = False  # then only a write shows that this scheduler still leads
         self.scripts = Scripts(engine, durable)
         self.access = Access(engine, durable)
+        self.recall = Recall(engine, durable)
         self._cluster = engine.cluster
         self._engine = engine
         self._durable = durable
@@ -140,6 +143,7 @@ class Questions:
         unsure = self.replicated or self._cluster.history.written < self._names.last_write
         question = pending.question
         is_journalled = isinstance(question, (_JOURNALLED, q.AboutAccess)) or is_promise(question)
+        is_journalled |= isinstance(question, q.Recall) and isinstance(question.step, Clear)
         if is_journalled or (unsure and isinstance(question, _ABOUT_NAMES)):
             self._cluster.history.reply_when_durable(pending.session, answer)
         elif isinstance(question, q.HasWhat | q.WhoHas) and long_answers.is_long(answer):
@@ -245,6 +249,8 @@ class Questions:
                 return self._cancel_job(asker, job, spares_once)
             case q.Script(step):
                 return self.scripts.answer(asker, step)
+            case q.Recall(sought):
+                return self.recall.answer(asker, sought)
             case q.Users():
                 return reports.users()
             case q.TrustTokens():
@@ -404,6 +410,8 @@ class Questions:
         def cancel(tasks: list[Task]) -> None:
             for task in tasks:
                 if task.group.job is not job or (spares_once and task.is_once):
+                    continue
+                if self.recall.caching.is_shared(task.result):
                     continue
                 is_between_runs = task.state == FAILED and task.key in self._durable.scripts.live
                 if is_between_runs or (task.state < DONE and _is_worth_cancelling(task)):

@@ -9,6 +9,7 @@ from itertools import chain, pairwise
 from slackwater.core.scheduler.base.quota import LITERAL
 from slackwater.core.scheduler.durable.files import Files
 from slackwater.core.scheduler.durable.holds import Holds
+from slackwater.core.scheduler.durable.named import Named
 from slackwater.core.scheduler.durable.scripts import ScriptRows
 from slackwater.core.scheduler.durable.shared import Shared
 from slackwater.core.scheduler.engine import Engine
@@ -52,6 +53,7 @@ class Durable:
         self.files = Files(engine.cluster)
         self.shared = Shared(self.holds, engine.quota)
         self.scripts = ScriptRows(self.holds)
+        self.named = Named(engine, self.holds)
         self._engine = engine
         self._cluster = engine.cluster
         self._quota = engine.quota
@@ -115,6 +117,8 @@ class Durable:
                 self.scripts.apply(name, value)
             case Shelf.OUTPUT:
                 self.scripts.apply_piece(name, value)
+            case Shelf.CACHE:
+                self.named.apply_row(name, value)
             case Shelf.WORKERS if name == GIVEN_UP:
                 self._cluster.given_up = dict.fromkeys(value)
             case Shelf.WORKERS if name:
@@ -153,6 +157,7 @@ class Durable:
             Shelf.JURIES: {0: self._engine.leases.juries.stored},
             Shelf.STORE: {0: self._cluster.objects.store},
             Shelf.OBJECT: self._cluster.objects.rows,
+            Shelf.CACHE: self.named.rows,
             Shelf.ITEM: self.shared.items,
             Shelf.RECEIPT: self.shared.receipts.get(session_of(name), {}),
         }
@@ -200,6 +205,8 @@ class Durable:
         with self._engine.batches.containing(batch):
             self._engine.batches.add(session, specs, batch, partial(self.holds.hold_all, session))
         self.files.batch_added(key, submit, session.jobs[submit.job])
+        if submit.names:
+            self.named.batch_added(batch, submit, session.jobs[submit.job])
         self._quota.charge(Shelf.BATCH, key, session.principal.name, size)
         for literal, length in specs.uploaded_literals():
             self._quota.charge(LITERAL, literal, session.principal.name, length)
@@ -221,6 +228,7 @@ class Durable:
                 self._engine.batches.drop(batch)
             self._quota.refund_kept(batch)
         self.files.batch_gone(key)
+        self.named.batch_gone(key)
         self._quota.refund(Shelf.BATCH, key)
 
     def _set_dataset(self, row: int, dataset: StoredDataset | None) -> None:

@@ -67,7 +67,20 @@ class Scripts:
                 self._check_runner(key, runner)
                 self.drivers.change(key, code=code)
                 self.drivers.stop_clock(key, seconds)
+            case steps.Undone(key, runner, place):
+                self._check_runner(key, runner)
+                self._undone(key, runner, place)
         return None
+
+    def _undone(self, key: int, runner: int, place: int) -> None:
+        """Both the script and its driver tell of it."""
+        told_by, told = self._rows.all[key].undone_by
+        if told_by != runner or told < place:
+            record, undone = self._durable.named.records.get(key), dict[int, int]()
+            for each in record.batches.values() if record else ():
+                last = max(each.batch.keys)
+                undone[session_of(last)] = max(last, undone.get(session_of(last), 0))
+            self.drivers.change(key, undone=undone, undone_by=(runner, place))
 
     def _ended(self, ended: ScriptEnded) -> None:
         if self._is_runner(ended.key, ended.runner):
@@ -145,7 +158,9 @@ class Scripts:
             )
         self._check_runner(key, step.runner)
         runs = self._rows.all[key].runs
-        return steps.Permit(script.job, runs, self._output.size(key), script.reason)
+        return steps.Permit(
+            script.job, runs, self._output.size(key), script.reason, script.restarts
+        )
 
     def _is_runner(self, key: int, runner: int) -> bool:
         return key in self._rows.live and 0 != runner == self._rows.all[key].runner

@@ -167,6 +167,13 @@ class Saving:
         self._unique.add(result)
         self._away.pop(result, None)
 
+    def offer(self, result: Result) -> bool:
+        """Saves it if it can, while nobody waits for that."""
+        if result in self._held or result.kept or not self._can_be_saved(result):
+            return False
+        self._take(result)
+        return True
+
     def expect(self, result: Result) -> None:
         """An earlier scheduler was to save it, and its holder may yet come back."""
         if not (result.holders or result.is_at_scheduler):

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections import defaultdict
+from collections.abc import Callable
 
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Session, Worker
@@ -13,13 +14,16 @@ from slackwater.protocol.prints import Prints
 class Printing:
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
+        self.heir: Callable[[int], Session | None] = lambda _: (
+            None
+        )  # of a task whose client is gone
         self._latest = defaultdict[int, Prints](Prints)  # by session
 
     def printed(self, _: Worker, output: Output) -> None:
         self.say(output)
 
     def say(self, output: Output) -> None:
-        if session := self._cluster.sessions.get(session_of(output.key)):
+        if session := self._cluster.sessions.get(session_of(output.key)) or self.heir(output.key):
             self._latest[session.number].add(output, self._cluster.now)
             self._cluster.reply(session, output)
 

@@ -1,0 +1,208 @@
+"""Names each task from the payload that a worker would run, so nothing that it is sent is missed.
+
+Left out is only what differs between equal tasks: their keys, the way in which a shared part is
+sent, and the file and lines of a function.
+"""
+
+from __future__ import annotations
+
+import secrets
+import zlib
+from collections import Counter
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+from xxhash import xxh3_128_digest
+
+from slackwater import program
+from slackwater.client.recall.files import Files, Unknown
+from slackwater.client.recall.modules import Modules
+from slackwater.client.recall.values import Seen, look_at, without_tokens
+from slackwater.graph import Batch
+from slackwater.graph.nodes import ATOMS, FEW_ITEMS, is_plain
+from slackwater.program import (
+    CACHED,
+    CALL,
+    CONSTANT,
+    FRESH,
+    INDIRECT,
+    INPUT,
+    LIST,
+    SUBGRAPH,
+    UNPACKED,
+)
+from slackwater.protocol.clients import TaskSpec
+from slackwater.protocol.recall import NAME
+from slackwater.serialization import deserialize, serialize
+
+_DICT = CACHED, serialize(dict).tobytes()
+
+
+class Name(NamedTuple):
+    form: bytes
+    files: int
+    code: int
+    is_lasting: bool  # another process could give the same
+    parts: Sequence[Seen] = ()  # its own that matter
+
+    def packed(self) -> bytes:
+        return NAME.pack(self.form, self.files, self.code)
+
+
+class Namer:
+    """For one submission. It is shown each value as that is pickled, and then each batch."""
+
+    def __init__(self, modules: Modules, files: Files, surroundings: int) -> None:
+        self.names: dict[int, Name] = {}  # by the key of each result
+        self.literals: dict[int, Seen] = {}
+        self._modules, self._files, self._surroundings = modules, files, surroundings
+        self._pickles: dict[bytes, Seen] = {}
+        self._by_digest: dict[bytes, Seen] = {}  # the literals
+        self._forms = Counter[bytes]()
+        self._parts: list[Seen] = []  # of the task or body at hand
+        self._strings: list[str] = []
+
+    def note(self, sent_as: bytes | int, value: Any) -> None:
+        """That is its pickle, or its literal's key."""
+        if isinstance(sent_as, int):
+            self.literals[sent_as] = look_at(value, self._modules)
+        elif sent_as not in self._pickles:
+            self._pickles[sent_as] = look_at(value, self._modules)
+
+    def name_all(self, batch: Batch) -> None:
+        uploads = dict(batch.uploads)
+        for task in batch.tasks:
+            if task.literal is not None and task.key not in self.literals:  # it is an expression
+                data = uploads[task.key].tobytes() if task.key in uploads else task.payload
+                self.literals[task.key] = self._seen_in(deserialize(memoryview(data)))
+            name = self.names[task.key] = self._name(task)
+            for at, section in enumerate(task.sections[1:], 1):
+                self.names[task.key + at] = name._replace(form=_form((name.form, section)))
+
+    def _name(self, task: TaskSpec) -> Name:
+        self._parts, self._strings = [], []
+        forms, files, code, is_lasting = [], [], [self._surroundings], True
+        for key in [task.key] if task.literal else task.deps:
+            if seen := self.literals.get(key):
+                forms.append(seen.digest)
+                self._by_digest[seen.digest] = seen
+            elif name := self.names.get(key):
+                forms.append(name.form)
+                files.append(name.files)
+                code.append(name.code)
+                is_lasting &= name.is_lasting
+            else:
+                forms.append(key.to_bytes(8))
+        if task.literal or task.sections:
+            calls: Any = [*map(self._input, forms)], task.sections
+        else:
+            steps = program.steps_in(task.payload)
+            calls = [(self._walk(each[2], forms), *each[3:]) for each in steps]
+        if (its := task.options) is not None:
+            places = its.workers, its.allow_other_workers, its.resources, its.gang
+            calls = calls, places, its.once, its.repeatable, its.cache
+        parts, form = self._end_parts(), _form(calls)
+        try:
+            files.append(self._files.stamp(parts) if parts else 0)
+            is_lasting &= not any(each.is_nameless for each in parts)
+        except Unknown:
+            is_lasting = False
+        code += (each.code for each in parts if each.code)
+        if not is_lasting:
+            form = secrets.token_bytes(len(form))
+        self._forms[form] += 1
+        if (count := self._forms[form]) > 1:  # two equal calls may each draw their own numbers
+            form = _form((form, count))
+        return Name(form, hash(tuple(sorted(files))), hash(tuple(sorted(code))), is_lasting, parts)
+
+    def _meet(self, seen: Seen) -> bytes:
+        if seen.matters:
+            self._parts.append(seen)
+        return seen.digest
+
+    def _end_parts(self) -> list[Seen]:
+        if self._strings:
+            (own := Seen()).add_strings(self._strings, self._modules)
+            own.folders = own.paths
+            self._meet(own)
+        return self._parts
+
+    def _walk(self, expression: Any, inputs: Any) -> Any:
+        """Gives it with digests for its values, and with what `inputs` has for each position."""
+        if (kind := type(expression)) is not tuple:  # a cast may have a container as it is
+            return expression if kind in ATOMS else self._value(expression)
+        operation = expression[0]
+        if operation in (CACHED, FRESH):
+            return self._meet(self._pickles[expression[1]])
+        if operation == INPUT:
+            return (self._input(inputs[expression[1]]),)
+        if operation == INDIRECT:
+            return expression, [*map(self._input, inputs)]
+        if operation == CONSTANT:
+            return self._value(expression[1])
+        if operation == SUBGRAPH and (body := self._body(expression[1], inputs)):
+            return self._meet(body), [self._walk(expression[2 + at], inputs) for at in body.inputs]
+        if operation == UNPACKED:
+            return *expression[:3], inputs, self._walk(expression[3], _Positions())
+        if operation == CALL and expression[2] == _DICT and (made := _dict_in(expression)):
+            return self._value(made)
+        start, walk = 2 if operation == CALL else 1, self._walk
+        return expression[:start], [walk(each, inputs) for each in expression[start:]]
+
+    def _input(self, form: Any) -> Any:
+        return self._meet(self._by_digest[form]) if form in self._by_digest else form
+
+    def _value(self, value: Any) -> Any:
+        """The same as if the encoder had written it."""
+        if is_plain(value):
+            for each in value if type(value) is tuple else (value,):
+                inner = each if type(each) is tuple else (each,)
+                self._strings += [it for it in inner if type(it) is str]
+            return CONSTANT, value
+        if type(value) is list and len(value) <= FEW_ITEMS and ATOMS.issuperset(map(type, value)):
+            return (LIST,), value
+        return self._meet(look_at(value, self._modules))
+
+    def _body(self, body: Any, inputs: Any) -> Seen | None:
+        """None if it is an argument of the subgraph around it."""
+        if type(body) is list:
+            return self._seen_in(body)
+        if body[0] == INPUT:
+            return self._by_digest.get(inputs[body[1]])
+        if (seen := self._pickles.get(data := body[1])) is None:
+            loaded = deserialize(memoryview(zlib.decompress(data)))
+            seen = self._pickles[data] = self._seen_in(loaded)
+        return seen
+
+    def _seen_in(self, body: Any) -> Seen:
+        """A subgraph's, or else an expression that was too large for its payload."""
+        outer, self._parts, self._strings = (self._parts, self._strings), [], []
+        inputs = _Positions()
+        if type(body) is list:
+            calls: Any = [(at, self._walk(step, inputs)) for at, step, _ in body]
+        else:
+            calls = self._walk(body, inputs), list(inputs)
+        whole = Seen(_form(calls), inputs=list(inputs))
+        for each in self._end_parts():
+            whole.add(each)
+        self._parts, self._strings = outer
+        return whole
+
+
+class _Positions(dict[int, int]):
+    """Numbers a subgraph's inputs in the order of their use. Its own values keep theirs."""
+
+    def __missing__(self, position: int) -> int:
+        return position if position < 0 else self.setdefault(position, len(self))
+
+
+def _dict_in(call: Any) -> dict[str, Any] | None:
+    """The one that it makes, if all its values are plain. A cast has that instead."""
+    names, values = call[1], call[3:]
+    if len(names) != len(values) or any(type(e) is tuple and e[0] != CONSTANT for e in values):
+        return None
+    return {name: e[1] if type(e) is tuple else e for name, e in zip(names, values, strict=True)}
+
+
+def _form(calls: Any) -> bytes:
+    return xxh3_128_digest(without_tokens(ascii(calls).encode()))

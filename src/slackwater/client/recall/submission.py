@@ -1,0 +1,331 @@
+"""Names one submission's tasks, and puts the results of equal ones in their place."""
+
+from __future__ import annotations
+
+import itertools
+import os
+import time
+from array import array
+from collections import Counter
+from collections.abc import Collection, Hashable, Iterable, Iterator
+from contextlib import nullcontext, suppress
+from functools import cache, partial
+from pathlib import PurePath
+from typing import Any
+from weakref import WeakKeyDictionary
+
+import msgspec
+from msgspec.structs import replace
+
+from slackwater.client.errors import ClusterError
+from slackwater.client.recall import replay
+from slackwater.client.recall.files import Files
+from slackwater.client.recall.modules import Modules, digest_of
+from slackwater.client.recall.names import Name, Namer
+from slackwater.client.recall.replay import Replay
+from slackwater.client.session.holds import Lease
+from slackwater.client.session.outgoing import UNNUMBERED, pieces
+from slackwater.client.session.state import Session
+from slackwater.graph import Batch, compile_literals
+from slackwater.graph.batch import result_keys
+from slackwater.protocol import recall as steps
+from slackwater.protocol.base import basis_of, session_of
+from slackwater.protocol.clients import Submit, TaskSpec, Want
+from slackwater.protocol.kits import read_kit
+from slackwater.protocol.recall import FOUND, NAMED, OUTCOMES, Finding
+from slackwater.protocol.scripts import Undone
+from slackwater.serialization.class_news import Bulletin
+
+SURVEY_SECONDS = 5.0  # for which a script goes by one look at its modules and others' uploads
+_FREED = Finding.FREED, Finding.FETCHED
+
+_numbers = itertools.count(1)
+_surveys = WeakKeyDictionary[Session, tuple[float, str, Modules]]()
+
+
+def _survey(session: Session, script: int, is_cached: bool) -> tuple[str, Modules]:
+    known = _surveys.get(session)
+    if known is None or is_cached or time.monotonic() > known[0] + SURVEY_SECONDS:
+        answer = session.ask("recall", {"step": steps.Survey(script)})
+        found = msgspec.convert(answer, steps.Surroundings)
+        known = _surveys[session] = time.monotonic(), found.common, Modules(found.modules)
+    return known[1:]
+
+
+def _paths_of(name: Name) -> list[str]:
+    return [path for each in name.parts for path in (*each.paths, *each.reads, *each.writes)]
+
+
+class Submission:
+    def __init__(self, session: Session, kit: bytes, is_cached: bool) -> None:
+        self.found: dict[Hashable, Lease] = {}  # the outputs that need no task
+        self.steps: int | None = None  # of the tasks that are left, if any were left out
+        self._session, self._is_cached, self._replay = session, is_cached, replay.current
+        self._number, self._has_looked = next(_numbers), False
+        self._leases: list[Lease] = []
+        self._outcomes = Counter[str]()
+        self._untold: dict[str, int] = self._outcomes  # to the job
+        self._bulletin = Bulletin()
+        run = self._replay
+        self._script = run.script if run else 0
+        common, modules = _survey(session, self._script, is_cached)
+        self._notes = run.notes(session) if run else None
+        set_up = run.set_up if run else 0
+        shipped = read_kit(kit)
+        packages = [(each.name, each.digest) for each in shipped.packages]
+        around = digest_of(common, modules.packages, shipped.variables, packages, set_up)
+        self.namer = Namer(modules, Files(self._notes, is_cached), around)
+        self._real = cache(os.path.realpath)
+
+    def batches(self, batches: Iterable[Batch], kept: Collection[int] = ()) -> Iterator[Batch]:
+        """Those that are left to send. The literals that are `kept` are sent even if none is."""
+        run, named = self._replay, map(self._named, batches)
+        self._report_removals()
+        if self._is_cached or (run and run.is_looking):
+            named = iter(self._without_known(list(named), kept))  # type: ignore[assignment]
+        return map(partial(self._hold_inputs, run), named) if run and run.unheld else named
+
+    def sign(self, submit: Submit, batch: Batch) -> None:
+        submit.names = batch.names
+        if batch.tasks and self._is_cached:  # with a count of none, the names still matter
+            submit.recalled, self._untold = self._untold or {steps.HITS: 0}, {}
+        if (run := self._replay) and self._notes and batch.tasks:
+            with run.lock:
+                submit.script, submit.run = run.script, run.run
+                submit.file_notes = self._notes.take_new()
+
+    def end(self) -> None:
+        """Once its batches have been sent, or never will be."""
+        if self._has_looked and self._session.error is None:
+            with suppress(ClusterError):
+                taken = steps.Taken(self._number, dict(self._outcomes))
+                self._session.pose("recall", {"step": taken})
+        self._leases.clear()
+
+    def _named(self, batch: Batch) -> Batch:
+        with self._replay.lock if self._replay else nullcontext():
+            self.namer.name_all(batch)
+            if self._replay:
+                self._note_files(self._replay, batch)
+                self._refuse_later_files(self._replay)
+        batch.names = self._names(batch.tasks)
+        return batch
+
+    def _names(self, tasks: list[TaskSpec]) -> bytes:
+        names = self.namer.names
+        return b"".join([NAMED.pack(names[e.key].packed(), self._basis(e.deps)) for e in tasks])
+
+    def _basis(self, keys: Iterable[int]) -> int:
+        return basis_of(sorted(itertools.filterfalse(self.namer.literals.__contains__, keys)))
+
+    def _note_files(self, run: Replay, batch: Batch) -> None:
+        """A write over files that the script has read would mislead the next run's reads."""
+        for task in batch.tasks:
+            for seen in self.namer.names[task.key].parts:
+                if not run.read.isdisjoint(seen.writes):
+                    run.read.clear()
+                    replay.note_undoing()
+                    self._report_removals()
+                for path in seen.reads:
+                    while path not in run.read:
+                        run.read.add(path)
+                        path = os.path.dirname(path)
+
+    def _refuse_later_files(self, run: Replay) -> None:
+        """Their writers were taken over, but what those wrote has since been replaced."""
+        while self._notes and self._notes.overwritten:
+            path = self._notes.overwritten.pop()
+            if not run.left.isdisjoint(map(str, (path, *PurePath(path).parents))):
+                raise ClusterError(
+                    f"this script can't go on from its earlier run, which wrote over {path} after "
+                    "it had read it. Submit it again, and write each version to a new place"
+                )
+
+    def _report_removals(self) -> None:
+        if run := self._replay:
+            with run.lock:
+                if (place := run.changes.read()) > run.reported:
+                    self._session.ask("script", {"step": Undone(run.script, run.runner, place)})
+                    run.reported = place
+
+    def _hold_inputs(self, run: Replay, batch: Batch) -> Batch:
+        if taken := run.unheld.intersection(key for task in batch.tasks for key in task.deps):
+            run.unheld -= taken
+            self._hold(sorted(taken))
+        return batch
+
+    def _hold(self, keys: list[int]) -> None:
+        self._leases += self._session.holds.lease(keys)
+        for piece in pieces(keys):
+            self._session.send(Want(UNNUMBERED, piece))
+
+    def _without_known(self, batches: list[Batch], kept: Collection[int]) -> list[Batch]:
+        tasks = [task for batch in batches for task in batch.tasks]
+        outputs = {name: key for batch in batches for name, key in batch.outputs.items()}
+        self._refuse_to_cache(tasks)
+        needed = set(outputs.values())
+        findings = self._look([each for each in tasks if not each.literal or each.key in needed])
+        known = self._accepted(tasks, findings, needed)
+        needed.update(kept)
+        for task in reversed(tasks):
+            if not needed.isdisjoint(keys := result_keys(task)):
+                needed.update(keys if task.key in known else (*keys, *task.deps))
+                if task.key in findings and (text := OUTCOMES.get(findings[task.key][2])):
+                    self._count(task, text, known)
+        self._take(tasks, outputs, known, findings, needed)
+        needed.difference_update(known)
+        left = [self._rest_of(batch, needed, known) for batch in batches]
+        if self._outcomes and not needed:  # so that there is a job to report on
+            left = list(compile_literals([(steps.HITS, None)], self._session.reserve))
+            left[0].outputs = {}
+            self._named(left[0])
+        self.steps = sum(task.steps for batch in left for task in batch.tasks)
+        return left
+
+    def _count(self, task: TaskSpec, text: str, known: dict[int, int]) -> None:
+        if task.options and task.options.cache:
+            if not self.namer.names[task.key].is_lasting:
+                text = OUTCOMES[Finding.UNNAMED]
+            elif text == steps.HITS and task.key not in known:
+                text = OUTCOMES[Finding.FAILED]
+            self._outcomes[text] += 1
+
+    def _refuse_to_cache(self, tasks: list[TaskSpec]) -> None:
+        """What writes must run, and so must all that follows. A shuffle's blocks last too briefly.
+        Nor is a task cached whose name has a file's first version, in place of its present one."""
+        names, barred = self.namer.names, set[int]()
+        doubted = self._notes.doubted if self._notes else ()
+        blocks = {key for task in tasks if task.sections for key in task.deps}
+        for task in tasks if self._is_cached else ():
+            its = task.options
+            is_barred = its is not None and bool(its.writes or its.once or its.gang)
+            is_barred |= bool(doubted) and any(e in doubted for e in _paths_of(names[task.key]))
+            if is_barred or not barred.isdisjoint(task.deps):
+                barred.update(result_keys(task))
+            if its and its.cache and (task.key in barred or task.key in blocks):
+                task.options = replace(its, cache=0)
+
+    def _look(self, tasks: list[TaskSpec]) -> dict[int, tuple[int, int, Finding]]:
+        run = self._replay if self._replay and self._replay.is_looking else None
+        if run is None:
+            tasks = [each for each in tasks if each.options and each.options.cache]
+        names = [self.namer.names[each.key].packed() for each in tasks]
+        flags = bytes(bool(each.options and each.options.cache) for each in tasks)
+        look = steps.Look(self._number, b"".join(names), flags, self._script)
+        if run:
+            with run.lock:
+                look.run, look.repeats = (
+                    run.run,
+                    array("I", map(run.repeats.get, names, _ZEROS)).tobytes(),
+                )
+                run.repeats.update(names)
+        self._has_looked = True
+        found = msgspec.convert(self._session.ask("recall", {"step": look}), steps.Found)
+        if run and found.is_over:
+            run.is_looking = False
+            run.repeats.clear()
+            if found.why:
+                run.say(f"this run takes over no more work, as {found.why}")
+        keys = (each.key for each in tasks)
+        return dict(zip(keys, FOUND.iter_unpack(found.findings), strict=True))
+
+    def _accepted(
+        self, tasks: list[TaskSpec], findings: dict[int, Any], outputs: set[int]
+    ) -> dict[int, int]:
+        """The earlier key for each result that needs no task."""
+        by_key = {task.key: task for task in tasks}
+        # These are about to be fetched again, and only a new task may give another value.
+        stack = [key for key in outputs if key in findings and findings[key][2] == Finding.FETCHED]
+        anew = set(stack)
+        while stack:
+            inputs = (key for key in by_key[stack.pop()].deps if key in findings)
+            stack += (new := {key for key in inputs if findings[key][2] in _FREED} - anew)
+            anew |= new
+        known = self._matched(tasks, findings, anew)
+        # The steps of a write that keeps notes go together.
+        if any(task.options and task.options.opens for task in tasks):
+            writers = {task.key for task in tasks if task.options and task.options.writes}
+            if not writers <= known.keys():
+                known = self._matched(tasks, findings, anew | writers)
+        return known
+
+    def _matched(
+        self, tasks: list[TaskSpec], findings: dict[int, Any], anew: set[int]
+    ) -> dict[int, int]:
+        names, known = self.namer.names, dict[int, int]()
+        given = {key for task in tasks for key in task.deps if key not in names}
+        for task in tasks:
+            key, basis, finding = findings.get(task.key, (0, 0, 0))
+            if not key or key in given or task.key in anew:
+                continue
+            if finding == Finding.CACHED:
+                lease = self._session.holds.with_id(key)
+                is_same = lease is None or lease.hold.failure is None
+            else:
+                is_same = basis == self._basis(known.get(each, each) for each in task.deps)
+                is_same = is_same and self._has_same_files(names[task.key], finding)
+            if is_same:
+                known.update(zip(result_keys(task), itertools.count(key)))
+        return known
+
+    def _has_same_files(self, name: Name, finding: int) -> bool:
+        """As far as this run's own writes go, and those that its name does not show."""
+        run = self._replay
+        if not (name.parts and run and self._notes):
+            return True
+        paths, touched = _paths_of(name), run.changes.touched
+        if touched and any(
+            e.partition("://")[2] in touched or self._real(e) in touched for e in paths
+        ):
+            return False
+        if touched and not touched.isdisjoint(paths):
+            return False
+        if finding == Finding.HAD_EFFECT:
+            run.left.update(path for each in name.parts for path in (*each.paths, *each.writes))
+        doubted = self._notes.doubted.intersection(paths)
+        return finding == Finding.UNFINISHED or doubted <= run.left
+
+    def _take(
+        self,
+        tasks: list[TaskSpec],
+        outputs: dict[Hashable, int],
+        known: dict[int, int],
+        findings: dict[int, Any],
+        needed: set[int],
+    ) -> None:
+        """Holds the earlier results that new tasks take, and those that are outputs."""
+        holds, run = self._session.holds, self._replay
+        new = (task for task in tasks if task.key in needed and task.key not in known)
+        taken = {key for task in new for key in task.deps if key in known}
+        found = {name: key for name, key in outputs.items() if key in known}
+        # A script that only waits for these, on its way to where it was lost, needs no value.
+        freed = {key for key in found.values() if findings.get(key, _NONE)[2] == Finding.FREED}
+        unheld = [known[key] for key in freed - taken]
+        self._hold(sorted(known[key] for key in taken.union(found.values()) - (freed - taken)))
+        leases = holds.lease(known[key] for key in found.values())
+        holds.name(found, leases)
+        self.found = dict(zip(found, leases, strict=True))
+        if run and unheld:
+            run.unheld.update(unheld)
+            holds.end(unheld)
+        self._bulletin.news_for([key for task in tasks for key in task.deps])
+        earlier = [
+            TaskSpec(key, "", 0, [], b"") for key in sorted(known[e] for e in needed & known.keys())
+        ]
+        for _, together in itertools.groupby(earlier, lambda each: session_of(each.key)):
+            self._bulletin.note_keys(list(together))
+
+    def _rest_of(self, batch: Batch, new: set[int], known: dict[int, int]) -> Batch:
+        batch.tasks = [task for task in batch.tasks if task.key in new]
+        for task in batch.tasks:
+            task.deps = [known.get(key, key) for key in task.deps]
+        batch.hold = [key for key in batch.hold if key in new]
+        batch.release = [key for key in batch.release if key in new]
+        batch.outputs = {name: key for name, key in batch.outputs.items() if key in new}
+        batch.uploads = [each for each in batch.uploads if each[0] in new]
+        batch.contents = {key: each for key, each in batch.contents.items() if key in new}
+        batch.names = self._names(batch.tasks)
+        return batch
+
+
+_ZEROS, _NONE = itertools.repeat(0), (0, 0, Finding.NEW)

@@ -1,0 +1,222 @@
+"""Digests an argument or a function, the same wherever it was written, and finds what it names."""
+
+from __future__ import annotations
+
+import os
+import pickle
+import re
+from bisect import bisect_left
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from itertools import accumulate
+from pathlib import PurePath
+from types import CodeType, FunctionType
+from typing import Any
+
+from dask.task_spec import Alias, DataNode, Task, TaskRef
+from xxhash import xxh3_128, xxh3_128_digest
+
+from slackwater.client.recall.modules import Modules
+from slackwater.dask_compat.writing import jobs
+from slackwater.graph import Handle
+from slackwater.graph.nodes import ATOMS
+from slackwater.serialization import contents, serialize
+from slackwater.serialization.canonical import names_of
+from slackwater.serialization.values import buffer_spans
+
+MOST_PLAIN, LONGEST_PLAIN = 256, 4_096  # items, and characters of one
+SHORTEST_KEY = 32  # that may have a token
+_NOTES = re.compile(rb"(?<=/\.slackwater-)[0-9a-f]{16}")  # the folder of a write's notes
+# Where a string of up to 4 KiB may begin in a pickle. Other bytes that match only add caution.
+_TEXT = re.compile(rb"(?=\x8c(.)|X(.[\x00-\x0f])\x00\x00)", re.DOTALL)
+_MAY_BE_PATH = re.compile(r"(?=[^/.]*[/.])(?=\W*\w)[^\0\n]+\Z")
+_READER = "piece"  # a key in each part that Dask's Parquet reader is given
+_LISTED = "listed"  # and another, if the part has its file's size and ETag
+
+
+@dataclass(slots=True, eq=False)
+class Seen:
+    """What there is to know of a value, or of several."""
+
+    digest: bytes = b""
+    code: int = 0  # a digest of the user's modules that it names
+    paths: list[str] = field(default_factory=list)  # strings that may be those of files
+    folders: list[str] = field(default_factory=list)  # those of them that are no function's own
+    reads: list[str] = field(default_factory=list)  # that one of Dask's readers opens
+    trees: list[tuple[Any, str]] = field(default_factory=list)  # whole folders, with their systems
+    writes: list[str] = field(default_factory=list)  # the files or folders of Dask's writers
+    system: Any = None  # fsspec's, that it reads through
+    is_listed: bool = False
+    is_nameless: bool = False
+    inputs: list[int] = field(default_factory=list)  # of a subgraph, in the order of their use
+    stamp: int | None = None  # of its local files, for `Files`
+
+    @property
+    def matters(self) -> bool:
+        """Beyond its digest."""
+        has_files = self.paths or self.reads or self.trees or self.writes or self.system
+        return bool(has_files or self.code or self.is_listed or self.is_nameless)
+
+    def add(self, other: Seen) -> None:
+        self.code = hash((self.code, other.code)) if other.code else self.code
+        self.paths += other.paths
+        self.folders += other.folders
+        self.reads += other.reads
+        self.trees += other.trees
+        self.writes += other.writes
+        self.system = self.system or other.system
+        self.is_listed |= other.is_listed
+        self.is_nameless |= other.is_nameless
+
+    def add_strings(self, strings: Iterable[str], modules: Modules) -> None:
+        for each in strings:
+            if each.partition(".")[0] in modules.names:
+                self.code = hash((self.code, modules.digest(each.partition(".")[0])))
+            if _MAY_BE_PATH.match(each):
+                self.paths.append(each)
+
+
+def without_tokens(data: bytes) -> bytes:
+    """A write's notes have a name that is new each time."""
+    for token in tuple(jobs.latest_tokens):
+        data = data.replace(token.encode(), bytes(len(token)))
+    return _NOTES.sub(b"", data) if b".slackwater-" in data else data
+
+
+def look_at(value: Any, modules: Modules) -> Seen:
+    reducer = _Reducer()
+    if (strings := _strings_if_plain(value)) is not None:
+        seen = Seen(xxh3_128_digest(without_tokens(ascii(value).encode())))
+    else:
+        try:
+            digest, strings = reducer.digest(value)
+        except Exception:
+            return Seen(is_nameless=True)
+        seen = reducer.seen
+        seen.digest = digest
+    seen.add_strings(strings, modules)
+    if _READER in strings:
+        seen.reads += (each for each in seen.paths if "/" in each)
+        seen.is_listed = _LISTED in strings
+    if seen.reads or seen.writes:
+        seen.paths = [each for each in seen.paths if each not in (*seen.reads, *seen.writes)]
+    if seen.writes:
+        seen.system = None
+    elif not (reducer.has_functions or seen.system):
+        seen.folders = seen.paths.copy()
+    return seen
+
+
+def _strings_if_plain(value: Any) -> list[str] | None:
+    """Those in a small value that is only of Python's own types, as a reader's part is."""
+    items, strings = [value], []
+    for each in items:
+        if (kind := type(each)) is str and len(each) <= LONGEST_PLAIN:
+            strings.append(each)
+        elif kind in (tuple, list, dict) and len(items) + len(each) <= MOST_PLAIN:
+            items += (*each, *each.values()) if kind is dict else each
+        elif kind not in ATOMS and not (kind is bytes and len(each) <= LONGEST_PLAIN):
+            return None
+    return strings
+
+
+def _strings_in(stream: bytes) -> list[str]:
+    found: dict[str, None] = {}
+    for match in _TEXT.finditer(stream):
+        start = match.start() + (2 if match[1] else 5)
+        text = stream[start : start + int.from_bytes(match[1] or match[2], "little")]
+        found[text.decode(errors="surrogateescape")] = None
+    return list(found)
+
+
+class _Reducer:
+    """What it writes is never loaded."""
+
+    def __init__(self) -> None:
+        self.seen, self.has_functions = Seen(), False
+        self._kinds: dict[type, set[tuple[str, str]]] = {}
+        self._keys: dict[str, None] = {}  # the names in those of the Dask tasks that it holds
+
+    def digest(self, value: Any) -> tuple[bytes, list[str]]:
+        """With the strings in it."""
+        data, digest = serialize(value, first=self.reduce), xxh3_128()
+        spans = buffer_spans(data.parts[0])
+        ends = list(accumulate(map(len, data.parts)))
+        count = bisect_left(ends, spans[0][0]) + 1 if spans else len(ends)
+        stream = b"".join(data.parts[:count])
+        for part in data.parts[count:]:
+            digest.update(part)
+        strings = [each for each in _strings_in(stream) if each not in self._keys]
+        for number, name in enumerate(self._keys):
+            if len(text := name.encode(errors="surrogatepass")) in range(SHORTEST_KEY, 256):
+                start = pickle.SHORT_BINUNICODE + bytes([len(text)])
+                stream = stream.replace(start + text, start + str(number).encode())
+        digest.update(without_tokens(stream))
+        return digest.digest(), strings
+
+    def reduce(self, value: Any) -> Any:
+        kind, seen = type(value), self.seen
+        if kind is FunctionType:
+            self.has_functions = True
+            return NotImplemented if contents.has_name(value) else (tuple, (), _parts_of(value))
+        if isinstance(value, Handle):
+            return Handle, (None, value.id)
+        if isinstance(value, Task | TaskRef | Alias | DataNode):
+            return self._reduce_node(value)
+        if isinstance(value, PurePath):
+            seen.paths.append(str(value))
+        names = self._kinds.get(kind) or self._kinds.setdefault(kind, names_of(kind))
+        if ("fsspec", "AbstractFileSystem") in names:
+            seen.system = seen.system or value
+        elif ("fsspec", "OpenFile") in names:
+            (seen.reads if "r" in value.mode else seen.writes).append(value.path)
+            seen.is_listed |= hasattr(value, _LISTED)
+        elif ("dask", "FragmentWrapper") in names:
+            from fsspec.implementations.arrow import ArrowFSWrapper
+
+            seen.reads.append(value.fragment.path)
+            seen.system = seen.system or ArrowFSWrapper(value.fragment.filesystem)
+        elif ("zarr", "Array") in names:
+            self._note_array(value)
+        elif ("dask", "ToParquetFunctionWrapper") in names:
+            seen.writes.append(value.path)
+            # Whether its folder was there as it was planned only spares it a look.
+            return kind, (), vars(value) | {"replaces_files": None}
+        return NotImplemented
+
+    def _reduce_node(self, node: Any) -> Any:
+        """Its key, which has a token of the whole collection, only links it to the others."""
+        for key in (node.key, getattr(node, "target", None)):
+            if type(name := key[0] if type(key) is tuple and key else key) is str:
+                self._keys[name] = None
+        if not isinstance(node, Task):
+            return NotImplemented
+        return type(node), (), (node.key, node.func, node.args, node.kwargs)
+
+    def _note_array(self, array: Any) -> None:
+        store = array.store
+        root = getattr(store, "root", None) or getattr(store, "path", None)
+        if root is not None:
+            self.seen.trees.append((getattr(store, "fs", None), os.path.join(root, array.path)))
+        self.seen.is_nameless |= root is None and type(store).__name__ != "MemoryStore"
+
+
+def _parts_of(function: FunctionType) -> tuple[Any, ...]:
+    cells = []
+    for cell in function.__closure__ or ():
+        try:
+            cells.append([cell.cell_contents])
+        except ValueError:  # it is empty
+            cells.append([])
+    used = {name: function.__globals__[name] for name in contents.names_in(function)}
+    names = function.__module__, function.__qualname__, function.__name__, function.__doc__
+    given = function.__defaults__, function.__kwdefaults__, function.__annotations__, vars(function)
+    return _code_parts(function.__code__), names, used, cells, given
+
+
+def _code_parts(code: CodeType) -> tuple[Any, ...]:
+    """Without its file and its lines."""
+    constants = [_code_parts(each) if type(each) is CodeType else each for each in code.co_consts]
+    counts = code.co_argcount, code.co_posonlyargcount, code.co_kwonlyargcount, code.co_flags
+    names = code.co_qualname, code.co_names, code.co_varnames, code.co_freevars, code.co_cellvars
+    return code.co_code, code.co_exceptiontable, constants, counts, names

@@ -1,0 +1,126 @@
+"""Finding work that has been done before, by its name: see docs/reference/reuse.md."""
+
+from __future__ import annotations
+
+import struct
+from enum import IntEnum
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from slackwater.protocol.clients import Count, Key
+
+# A task's name: digests of its calls, of the files that it reads, and of the code around it. Each
+# covers its inputs too.
+NAME = struct.Struct("<16sqq")
+FORM_BYTES = 16
+# In a Submit, each task's name and then the `basis_of` the keys of the tasks that it takes.
+NAMED = struct.Struct(f"<{NAME.size}sq")
+# For each name that is looked for: a key or 0, that task's basis, and a `Finding`.
+FOUND = struct.Struct("<qqB")
+
+
+class Finding(IntEnum):
+    # A task of a script's earlier run:
+    UNFINISHED = 0
+    AT_HAND = 1
+    HAD_EFFECT = 2
+    FREED = 3  # it has finished, and would have to run again for its value
+    FETCHED = 4  # the same, and the script took that value
+    # A cached result, or why there is none:
+    CACHED = 5
+    NEW = 6
+    OTHER_FILES = 7
+    OTHER_CODE = 8
+    EXPIRED = 9
+    CLEARED = 10
+    NOT_KEPT = 11
+    FAILED = 12
+    UNNAMED = 13
+
+
+HITS = "from the cache"
+OUTCOMES = {
+    Finding.CACHED: HITS,
+    Finding.NEW: "with new code, arguments or inputs",
+    Finding.OTHER_FILES: "with a changed file",
+    Finding.OTHER_CODE: "with a changed module, package, upload or environment",
+    Finding.EXPIRED: "expired",
+    Finding.CLEARED: "cleared",
+    Finding.NOT_KEPT: "no longer kept",
+    Finding.FAILED: "failed or cancelled",
+    Finding.UNNAMED: "with a file or value that can't be named",
+}
+
+
+class _Step(Struct, tag=True, forbid_unknown_fields=True):
+    pass
+
+
+class Survey(_Step):
+    """Gives the `Surroundings` of the asker's next tasks."""
+
+    script: Key = 0  # the key of the driver of the script that asks
+
+
+class Notes(_Step):
+    """Gives what a script's earlier runs noted of files: see `Submit.file_notes`."""
+
+    script: Key
+
+
+class Look(_Step):
+    """Gives `Found`. What it finds in the cache is held, and what it lacks is left to the asker
+    to submit, until `Taken`. Another look for any of those waits until then."""
+
+    number: Count
+    names: bytes
+    cached: bytes  # 1 for each name that may be in the cache
+    script: Key = 0
+    run: Count = 0
+    repeats: bytes = b""  # for each name, in 32 bits, how often this run has looked for it before
+
+
+class Taken(_Step):
+    number: Count
+    outcomes: dict[Annotated[str, Meta(max_length=100)], Count] = {}  # of the tasks that mattered
+
+
+class List(_Step):
+    """Gives a `CacheView` for each user that the asker may see."""
+
+
+class Clear(_Step):
+    """Gives the number of results that were kept."""
+
+    user: str = ""  # the asker's own by default
+
+
+Step = Survey | Notes | Look | Taken | List | Clear
+
+
+class Surroundings(Struct):
+    common: str  # a digest of the environment, the plugins, and the user's own uploads
+    modules: dict[str, str]  # for each that another user has uploaded, one of all theirs
+
+
+class Found(Struct):
+    findings: bytes
+    is_over: bool = False  # the script's earlier runs have nothing more for it
+    why: str = ""  # if they would have had
+
+
+class KeptView(Struct):
+    job: str
+    name: str
+    results: int
+    size: int
+    expires: float
+
+
+class CacheView(Struct):
+    user: str
+    size: int
+    limit: int
+    kept: list[KeptView]
+    outcomes: dict[str, int]  # since the scheduler started

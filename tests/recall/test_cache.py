@@ -1,0 +1,150 @@
+"""`dask.annotate(cache=...)` on a cluster with a store."""
+
+import json
+import os
+
+import dask
+import dask.array as da
+import dask.dataframe as dd
+import pandas as pd
+import pytest
+
+from slackwater import wait
+from tests.cluster.fleet import Fleet
+from tests.deploy.processes import eventually
+
+
+@pytest.fixture(scope="module")
+def shared_fleet(tmp_path_factory):
+    with Fleet(folder := tmp_path_factory.mktemp("fleet")) as fleet:
+        (folder / "store").mkdir()
+        fleet.start(1, f"--store={folder / 'store'}", cap="1GiB", slots=2)
+        yield fleet
+
+
+@pytest.fixture
+def connect(shared_fleet, request):
+    """Each test is a user of its own."""
+    clients = []
+
+    def connect(name=request.node.name):
+        clients.append(shared_fleet.client(name=name))
+        return clients[-1]
+
+    yield connect
+    for client in clients:
+        client.close()
+
+
+class Runs:
+    """Counts through a pipe, which is no file that a task reads or writes."""
+
+    def __init__(self, path):
+        os.mkfifo(path)
+        self.pipe = os.open(path, os.O_RDWR)
+
+        def note(value=None):
+            os.write(file := os.open(path, os.O_WRONLY), b".")
+            os.close(file)
+            return value
+
+        self.note = note
+
+    def take(self):
+        os.write(self.pipe, b".")
+        return len(os.read(self.pipe, 1 << 16)) - 1
+
+
+@pytest.fixture
+def runs(tmp_path_factory):
+    yield (runs := Runs(tmp_path_factory.mktemp("pipe") / "runs"))
+    os.close(runs.pipe)
+
+
+def test_only_what_is_annotated_is_shared_and_only_with_its_user(connect, runs):
+    one, other, stranger = connect(), connect(), connect("stranger")
+    with dask.annotate(cache=True):
+        first, second = (each.submit(runs.note, 5) for each in (one, other))
+        assert (first.result(), second.result(), runs.take()) == (5, 5, 1)
+        assert other.report()["cache"] == {"from the cache": 1}
+        wait([stranger.submit(runs.note, 5), other.submit(runs.note, 5, pure=False)])
+    wait(other.submit(runs.note, 5, key="plain"))
+    assert runs.take() == 3
+
+
+def test_a_changed_day_runs_again_and_no_other(connect, runs, tmp_path):
+    def write(day, value):
+        pd.DataFrame({"v": [value] * 1_000}).to_parquet(tmp_path / f"{day:02}.parquet")
+
+    def night(total):
+        with dask.annotate(cache="1d"):
+            frame = dd.read_parquet(tmp_path).map_partitions(runs.note, meta={"v": "i8"})
+        with connect() as client:
+            assert client.compute(total(frame.v)).result() == total(pd.read_parquet(tmp_path).v)
+            return runs.take(), client.report()["cache"]
+
+    for day in range(20):
+        write(day, day)
+    assert night(lambda v: v.sum())[0] == 20
+    write(1, 100)
+    assert night(lambda v: v.max()) == (1, {"from the cache": 19, "with a changed file": 1})
+    os.remove(tmp_path / "00.parquet")
+    write(20, 20)
+    assert night(lambda v: v.sum())[0] == 1
+
+
+def test_an_edited_module_or_an_argument_file_is_noticed(connect, tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(tmp_path)
+    client, data = connect(), tmp_path / "data"
+    data.mkdir()
+
+    def read():
+        with dask.annotate(cache=True):
+            future = client.submit(lambda at: (at / "day").read_text() + "rules_of_the_day", data)
+        return future.result()[:3], *client.report()["cache"]
+
+    (data / "day").write_text("old")
+    (tmp_path / "rules_of_the_day.py").write_text("import rates_of_the_day")
+    (tmp_path / "rates_of_the_day.py").write_text("RATE = 1")
+    read()
+    client.session.jobs.end_calls("lambda")
+    (data / "day").write_text("new")
+    assert read() == ("new", "with a changed file")
+    client.session.jobs.end_calls("lambda")
+    (tmp_path / "rates_of_the_day.py").write_text("RATE = 2")
+    assert read() == ("new", "with a changed module, package, upload or environment")
+
+
+def test_equal_calls_of_one_graph_stay_apart_and_writers_always_run(connect, tmp_path):
+    client = connect()
+    with dask.annotate(cache=True), client.as_current(), dask.config.set(scheduler=client):
+        drawn = dask.compute(*(dask.delayed(os.urandom)(8) for _ in range(5)))
+        assert len(set(drawn)) == 5
+        assert set(dask.compute(*(dask.delayed(os.urandom)(8) for _ in range(5)))) == set(drawn)
+        for _ in range(2):
+            da.to_npy_stack(tmp_path / "out", da.arange(10, chunks=5))
+            dd.from_dict({"v": [1]}, npartitions=1).to_parquet(tmp_path / "out")
+            os.remove(tmp_path / "out" / "part.0.parquet")
+            os.remove(tmp_path / "out" / "1.npy")
+
+
+def test_results_outlast_every_process_until_they_are_cleared(fleet, runs):
+    (store := fleet.folder / "store").mkdir()
+
+    def night():
+        with fleet.client() as client, dask.annotate(cache="7d"):
+            assert client.submit(runs.note, bytes(9_000)).result() == bytes(9_000)
+        return runs.take()
+
+    fleet.start(1, f"--store={store}")
+    assert night() == 1
+    eventually(lambda: fleet.status()["store"]["results"] == 1)
+    (listed,) = json.loads(fleet.command("cache", "list", "--json").stdout)
+    assert [each["results"] for each in listed["kept"]] == [1]
+    fleet.stop("w0")
+    fleet.restart("scheduler")
+    fleet.worker("w1")
+    assert night() == 0
+    assert "1 of 1 task from the cache" in fleet.command("cache", "list").stdout
+    assert "1 result" in fleet.command("cache", "clear").stdout
+    assert night() == 1
