@@ -33,6 +33,14 @@ def no_futures_left_in_cycles(request):
         gc.collect()
 
 
+@pytest.fixture(autouse=True)
+def no_payload_left_loaded():
+    """One that a release stored changes how this process stores values, until it is unloaded."""
+    yield
+    if program := sys.modules.get("slackwater.program"):
+        program.unload()
+
+
 @pytest.fixture
 def fleet(tmp_path):
     from tests.cluster.fleet import Fleet

@@ -461,3 +461,14 @@ def test_a_little_that_was_left_behind_does_not_keep_a_task_from_fitting(over, s
         if 0 in node.machine.slots.tree.by_index and not node.machine.slots.at(0).is_ending:
             node.grows(0, node.machine.ledger.usable // MIB + over)
     assert bool(node.take(Erred)) is not starts_again
+
+
+@pytest.mark.parametrize("had_begun", [True, False])
+def test_a_task_is_blamed_only_for_killed_processes_that_had_begun_it(had_begun):
+    node = Busy(slots=4)
+    node.run(1)
+    for _ in range(3):
+        (slot,) = (each for each in node.machine.slots.all if each.task)
+        node.tell(events.SlotDied(slot.index, -9, had_begun=had_begun))
+        node.settle()
+    assert (len(node.take(Erred)), node.running) == ((1, []) if had_begun else (0, [1]))

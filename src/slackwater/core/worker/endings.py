@@ -109,6 +109,8 @@ class Endings:
             self.restart(task, Reason.OUTGREW)
         elif event.was_refused:
             self.end(task, self.too_large("asked for one huge block of memory"))
+        elif code == -signal.SIGKILL and not event.had_begun:  # as all idle ones may be at once
+            self.restart(task, Reason.FORESTALLED)
         else:
             # An input may be damaged. An ordinary load or a check reports that.
             copies = list(filter(None, (self._store.copies.get(each.key) for each in task.stored)))

@@ -167,6 +167,7 @@ class SlotDied(Struct, gc=False):
     overheld: bool = False  # it was killed as its lease had lapsed
     overreached: bool = False  # see Fence
     had_effect: bool = False  # as in Holding
+    had_begun: bool = True  # to load or run its task
 
 
 class StuckOnDisk(Struct, gc=False):

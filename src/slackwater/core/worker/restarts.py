@@ -26,6 +26,7 @@ class Reason(Enum):
     HUNG_DISK = 10, Cause.CRASHED, "its worker's spill disk had stopped answering"
     UNRETURNED = 1, Cause.CRASHED, "it had lent its slot while it read, and did not get one back"
     CRASHED = MOST_CRASHES, Cause.CRASHED, "its process ended"
+    FORESTALLED = 100, Cause.CRASHED, "its process was killed before it could begin"
     OUSTED = 10, Cause.NO_ROOM, "it did not fit beside the tasks that were running with it"
     OUTGREW = 1, Cause.MEMORY, "it filled memory inside one system call, which can't wait"
     LEFT_BEHIND = 2, Cause.MEMORY, "earlier tasks had left too much in its process"

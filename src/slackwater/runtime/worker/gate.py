@@ -176,6 +176,10 @@ class Gate:
         """While a task is loading, the count may still be its predecessor's."""
         return bool(self._page.effects) and self._page.stage != Stage.LOADING
 
+    @property
+    def has_taken_task(self) -> bool:
+        return bool(self._page.task) or self._page.stage != Stage.LOADING
+
     def need(self) -> NeedMemory | None:
         """None if it has been denied and has yet to trim its heap. It rings again after that."""
         page = self._page

@@ -392,6 +392,7 @@ class SlotDriver:
         gate = self._processes[index].gate
         died = events.SlotDied(index, code, gate.was_refused, gate.outgrew, gate.was_overheld)
         died.overreached, died.had_effect = gate.overreached, gate.had_effect
+        died.had_begun = gate.has_taken_task
         self._machine.collect(time.monotonic())
         self._report(died)
         self._step()
