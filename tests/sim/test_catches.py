@@ -37,6 +37,26 @@ from slackwater.protocol.clients import Options
 from slackwater.protocol.store import Object
 
 
+# The first seed that has shown each breakage, where many come before it. The rest are tried next.
+KNOWN_SEEDS = {
+    "drops trust a count": 44,
+    "generations mix": 31,
+    "1: small results are not kept": 29,
+    "2: held results are undone": 30,
+    "2: small ones have one copy": 15,
+    "3: peers are not told": 88,
+    "3: a held run is trusted": 49,
+    "4: old runs are adopted": 88,
+    "4: a superseded run goes on": 88,
+    "6: no replacement is awaited": 63,
+    "absent holders are not awaited": 55,
+}
+
+
+def seeds(breakage, count):
+    return sorted(range(count), key=lambda seed: seed != KNOWN_SEEDS.get(breakage))
+
+
 def trust_the_count(self, task, worker, reason):
     if worker not in (task.holders or ()) or self._spare_copies(task, worker) < 0:
         return False
@@ -127,7 +147,7 @@ def test_random_seeds_find_a_broken_system(breakage, monkeypatch):
     owner, name, replacement, expected = BREAKAGES[breakage]
     monkeypatch.setattr(owner, name, replacement)
     with pytest.raises(Violation, match=expected):
-        for seed in range(1000):
+        for seed in seeds(breakage, 1000):
             chaos.run(chaos.build(seed))
 
 
@@ -159,7 +179,7 @@ def test_harm_to_a_store_excuses_only_the_whole_objects_that_it_met():
 def test_wide_graphs_find_generations_that_mix(monkeypatch):
     monkeypatch.setattr(Generations, "_replace", lambda *_: True)
     with pytest.raises(Violation, match=r"promise 2: .* mixed"):
-        for seed in range(1000):
+        for seed in seeds("generations mix", 1000):
             chaos.run(webs.build(webs.FIRST_GALE_SEED + seed))
 
 
@@ -205,7 +225,7 @@ def test_random_weather_finds_a_missing_rule(rule, monkeypatch):
     patches, expected = RULES[rule]
     for patch in patches:
         monkeypatch.setattr(*patch)
-    for seed in range(600):
+    for seed in seeds(rule, 600):
         try:
             chaos.run(weathers.build(seed))
         except Violation as violation:  # any other symptom is as good a catch, but proves less
