@@ -36,7 +36,6 @@ from slackwater.protocol.base import Fence
 from slackwater.protocol.clients import Options
 from slackwater.protocol.store import Object
 
-
 # The first seed that has shown each breakage, where many come before it. The rest are tried next.
 KNOWN_SEEDS = {
     "drops trust a count": 44,
