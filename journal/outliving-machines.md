@@ -79,7 +79,8 @@ With no fault, alternate runs of the first job took 29, 26 and 26 s before, and 
 
 ## The store
 
-A block goes to the store when no worker has room for its second copy, or when the last workers stop. It is fetched back whole.
+A block goes to the store when no worker has room for its second copy, or when the last workers stop. It is fetched back whole if
+there is room.
 
 | Large night | Seconds |
 |---|---|
@@ -93,9 +94,26 @@ A second machine comes first, since it can be read around a loss at once. A bloc
 been given up, and must then be fetched. At first an exchange also started only once workers held every block at one moment, which
 was the old fault again.
 
-Reading sections from the store by range was not built, so a shuffle must still fit the fleet's disks. An output of the small night
-is 256 pieces of 32 KiB, and a worker of that size has one request in flight. At 20 ms each that is 5 s an output, against 0.4 s of
-work. It needs many requests at once, and neighbouring outputs read together.
+### Reading it by range
+
+A shuffle had to fit the fleet's disks. Now a full worker's blocks overflow into the store, and are read there.
+
+| Who reads | Outcome |
+|---|---|
+| Each reader, for itself | Not built. Every reader would need every block's index, and only the whole object's checksum vouches for that |
+| A *proxy* for each block, which directories name like a holder | Chosen. It reads the block through once, and then treats it as a spilled one at a made-up offset. Readers, checksums, packing and repair are unchanged |
+
+A worker of 256 MiB has one request to its porter in flight. So reads that wait go together, up to 4 MiB, and the porter makes 16 of
+their requests at once. A proxy that fails is passed over for 5 s, while the scheduler reads those objects for itself.
+
+| Single runs, all right; before, each failed with `ClusterFull` | Seconds |
+|---|---|
+| Simulated: two shuffles of 4 GiB, on 8 workers that hold 2.2 GiB in all | 47 |
+| 1.9 GiB on 4 real workers of 384 MiB with disks of 64 MiB, through a folder | 43, against 12 with room on the disks |
+| 1.3 GiB on 3 of 448 MiB, through an S3 stand-in with 20 ms a request, all on four busy cores | 135 |
+
+The last made 37,000 requests of 32 KiB, at about 3 ms of CPU each. Reading neighbouring outputs' sections together would divide that,
+but a proxy has nowhere to keep them: its memory and disk are full. It was not built.
 
 ## Not waiting out a silence
 

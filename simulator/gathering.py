@@ -9,12 +9,14 @@ from itertools import accumulate
 from typing import TYPE_CHECKING
 
 from simulator.clock import Violation
+from simulator.store import LATENCY
 from simulator.transfers import Transfer
 from simulator.work import Task
 from slackwater.config.limits import LEAST_TIMED_BYTES
 from slackwater.core.worker import events
 from slackwater.core.worker.effects import Copy, Gather, Redirect
 from slackwater.protocol.exchanges import NOWHERE, Blocks, Holders, MeasureSections, SectionSizes
+from slackwater.protocol.store import Object, Unserved
 from slackwater.runtime.worker.spill.file import LEAST_TIMED_RANGE
 
 if TYPE_CHECKING:
@@ -29,20 +31,43 @@ def _filled(task: Task) -> range:
     return range(task.key % 2, count, 2) if task.habits.banded and count > 1 else range(count)
 
 
+def _find(worker: Worker, blocks: Blocks) -> tuple[list[Copy], list[Object]]:
+    """Those that it holds, and those that it is the proxy of."""
+    copies = {block: worker.machine.store.find(*block) for block in blocks}
+    proxied = {(e.key, e.checksum): e for some in worker.proxied.values() for e in some}
+    stored = [proxied[block] for block, copy in copies.items() if not copy and block in proxied]
+    return list(filter(None, copies.values())), stored
+
+
+def _can_read(worker: Worker, stored: list[Object]) -> bool:
+    store = worker.world.store
+    keys = [each.key for each in stored if store.outages or not store.objects.get(each.name)]
+    if keys and worker.socket is not None:
+        worker.socket.send([Unserved(keys, "it is down, or an object is missing or damaged")])
+    return not keys
+
+
 def measure(worker: Worker, question: MeasureSections) -> None:
-    copies = [worker.machine.store.find(*block) for block in question.blocks]
+    copies, stored = _find(worker, question.blocks)
     tasks, ends = worker.world.work.tasks, array("Q")
-    if all(copies):
+    if _can_read(worker, stored) and len(copies) + len(stored) == len(question.blocks):
         totals = Counter[range]()
-        for copy in filter(None, copies):
+        for copy in copies:
             totals[_filled(tasks[copy.true_key])] += copy.size
+        for each in stored:
+            totals[_filled(tasks[each.key])] += each.size
         sizes = [0] * tasks[question.blocks[0][0]].habits.sections
         for sections, size in totals.items():
             for at, section in enumerate(sections):
                 share = size * (at + 1) // len(sections) - size * at // len(sections)
                 sizes[section] += max(share, 1)
         ends.extend(accumulate(sizes))
-    worker.report(SectionSizes(question.exchange, question.round, ends.tobytes()))
+    answer = SectionSizes(question.exchange, question.round, ends.tobytes())
+    if stored:  # each is read whole, to vouch for its index
+        seconds = LATENCY + worker.world.store.pipe.carry(sum(each.size for each in stored))
+        worker.after(seconds, worker.report, answer)
+    else:
+        worker.report(answer)
 
 
 class Pieces(Transfer):
@@ -53,11 +78,14 @@ class Pieces(Transfer):
     is_called_off = False
 
     def read_at(self, holder: Worker) -> None:
-        copies = [holder.machine.store.find(*block) for block in self.blocks]
-        on_disk = [copy for copy in copies if copy and not copy.ready]
+        copies, stored = _find(holder, self.blocks)
+        on_disk = [copy for copy in copies if not copy.ready]
         seconds = self.seconds(holder.host, self.size)
+        if stored:
+            size = self.size * len(stored) // len(self.blocks)
+            seconds = max(seconds, LATENCY + holder.world.store.pipe.carry(size))
         if on_disk:
-            size = self.size * len(on_disk) // len(copies)
+            size = self.size * len(on_disk) // len(self.blocks)
             seconds = max(seconds, reading := holder.host.disk.carry(size))
             holder.count_reading(reading)
             if (timed := max(size, LEAST_TIMED_RANGE * len(on_disk))) >= LEAST_TIMED_BYTES:
@@ -66,7 +94,8 @@ class Pieces(Transfer):
         damaged = [copy for copy in on_disk if not holder.is_intact_on_disk(copy)]
         for copy in damaged:
             holder.report(events.Doubted(copy))
-        holder.after(seconds, self.sent, holder, all(copies) and not damaged)
+        has_all = _can_read(holder, stored) and len(copies) + len(stored) == len(self.blocks)
+        holder.after(seconds, self.sent, holder, has_all and not damaged)
 
 
 class Gathering:

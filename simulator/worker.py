@@ -33,7 +33,7 @@ from slackwater.protocol.environments import NAME
 from slackwater.protocol.exchanges import MeasureSections
 from slackwater.protocol.memory import FromGate
 from slackwater.protocol.slots import FromSlot, Outcome
-from slackwater.protocol.store import Deposit
+from slackwater.protocol.store import Deposit, Object, Proxy
 from slackwater.runtime.worker.transfer.senders import Senders
 from slackwater.system.packing import PIECE_BYTES
 
@@ -68,6 +68,7 @@ class Worker(Peer):
         self.lease = 0.0  # until when its tasks may run
         self._process = world.random.getrandbits(62)
         self._gatherings: dict[int, Gathering] = {}
+        self.proxied: dict[int, list[Object]] = {}  # by exchange
         self._reading_until = 0.0
         self.senders = Senders(self.report, lambda: world.clock.now)
         self.catalogue: dict[int, Copy] = {}
@@ -108,6 +109,7 @@ class Worker(Peer):
         self.report(events.Signal.HEARTBEAT)
 
     def disconnected(self) -> None:
+        self.proxied = {}
         self.report(events.Signal.DISCONNECTED)
 
     def drain(self) -> None:
@@ -118,6 +120,10 @@ class Worker(Peer):
             self.watch.hears(message)
             if isinstance(message, Deposit):
                 Depositing(self, message)
+            elif isinstance(message, Proxy):
+                earlier = self.proxied.pop(message.exchange, [])
+                if message.objects:
+                    self.proxied[message.exchange] = earlier + message.objects
             self.report(message)
 
     def slot_said(self, index: int, message: FromSlot | Outcome | FromGate) -> None:

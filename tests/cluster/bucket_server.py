@@ -62,6 +62,9 @@ class _Handler(BaseHTTPRequestHandler):
         name = urlsplit(self.path).path.rpartition("/")[2]
         key_id = re.search(r"Credential=([^/]*)", self.headers["Authorization"])[1]
         status, data = self.server.answer(self.command, name, key_id, body)
+        span = re.fullmatch(r"bytes=(\d+)-(\d+)", self.headers.get("Range", ""))
+        if span and status == 200:
+            status, data = 206, data[int(span[1]) : int(span[2]) + 1]
         self.send_response(status)
         self.send_header("Content-Length", str(len(data)))
         self.end_headers()

@@ -14,7 +14,7 @@ import xxhash
 from slackwater import LocalCluster
 from slackwater.observe.metrics import render
 from slackwater.protocol.base import as_checksum
-from slackwater.protocol.store import Errand, Object, Stamp
+from slackwater.protocol.store import Errand, Object, Range, Stamp
 from slackwater.protocol.views import Status
 from slackwater.runtime.porter import Porter, StoreError
 from slackwater.runtime.porter_process import PART_BYTES
@@ -95,6 +95,23 @@ def test_a_busy_bucket_is_asked_again_for_only_the_parts_that_it_refused(bucket)
     bucket.refuse = refuse_once
     with_porter(bucket, write)
     assert len(refused) >= 4 and sorted(bucket.puts) == [f"x.{part}" for part in range(8)]
+
+
+def test_ranges_are_read_across_parts_and_only_the_refused_are_asked_for_again(bucket):
+    asked, spans = [], [(5, 100), (PART_BYTES - 3, 10), (len(DATA) - 9, 9)]
+
+    def refuse_once(method, name, _):
+        asked.append(name)
+        return BUSY if name == "x.1" and asked.count(name) == 1 else None
+
+    async def steps(porter):
+        await write(porter)
+        bucket.refuse, views = refuse_once, [memoryview(bytearray(size)) for _, size in spans]
+        await porter.read_ranges([Range(WANTED, *each) for each in spans], views)
+        assert views == [DATA[start : start + size] for start, size in spans]
+
+    with_porter(bucket, steps)
+    assert sorted(asked) == ["x.0", "x.0", "x.1", "x.1", "x.7"]
 
 
 def test_a_part_is_tried_for_as_long_as_others_get_through(bucket):

@@ -1,6 +1,7 @@
 """Sections of blocks in memory and on disk, against the blocks' own bytes."""
 
 import asyncio
+import contextlib
 import random
 import socket
 from functools import partial
@@ -25,6 +26,9 @@ from slackwater.net.links import Pool
 from slackwater.net.listener import listen
 from slackwater.protocol.base import as_checksum
 from slackwater.protocol.exchanges import GetSections, Stretch
+from slackwater.protocol.store import Errand, Object, Proxy, Unserved
+from slackwater.runtime.porter import Porter
+from slackwater.runtime.porter_process import FOLDER, PART_BYTES
 from slackwater.runtime.scheduler.relay import Relay
 from slackwater.runtime.worker.arena import Arena
 from slackwater.runtime.worker.spill.file import SpillFile
@@ -32,6 +36,7 @@ from slackwater.runtime.worker.thrift import LinkThrift
 from slackwater.runtime.worker.transfer import sections
 from slackwater.runtime.worker.transfer.packed_sections import as_stretch, receive_stretches
 from slackwater.runtime.worker.transfer.shuffle import Gathering
+from slackwater.runtime.worker.transfer.stored_blocks import StoredBlocks
 from slackwater.system.packing import NARROWED, Garbled, Series
 
 
@@ -58,8 +63,10 @@ class Holder:
         rng, space, self.arena = random.Random(seed), Extents(1 << 30), Arena(256 * MIB)
         spill = SpillFile(WorkerSettings(spill_dir=str(folder)), self.arena)
         self.blocks, self.copies, self.events, self.crossed = [], [], [], []
+        self.stored = StoredBlocks(lambda: self.porter, self.events.append)
         self.sections = sections.Sections(
-            256 * MIB, self.arena, spill, lambda key, _: self.copies[key], self.events.append, int
+            *(256 * MIB, self.arena, spill, lambda key, _: self.copies[key], self.events.append),
+            *(int, self.stored),
         )
         for key in range(30):
             items = [fill(rng, rng.randrange(rng.choice([99, 9_999, 599_999]))) for _ in "abc"]
@@ -78,6 +85,17 @@ class Holder:
     def unload(self, copy):
         self.arena.view(copy.offset, copy.size)[:] = bytes(copy.size)
         copy.offset, copy.ready = -1, False
+
+    async def store(self, folder, keys):
+        """Only the store has these from now on."""
+        self.porter, objects = Porter(str(folder), 2), []
+        await self.porter.do(Errand("create"))
+        for key in keys:
+            copy, self.copies[key], data = self.copies[key], None, self.blocks[key]
+            objects.append(Object(f"o{key}", key, copy.size, copy.checksum))
+            for part, at in enumerate(range(0, len(data), PART_BYTES)):
+                (folder / FOLDER / f"o{key}.{part}").write_bytes(data[at : at + PART_BYTES])
+        self.stored.told(Proxy(1, objects))
 
     async def copied(self, section):
         pieces, size = await self.sections.locate(section, self.wanted)
@@ -126,6 +144,62 @@ def test_sections_come_whole_though_blocks_leave_memory_meanwhile(tmp_path, monk
     monkeypatch.setattr("slackwater.net.bulk.THREADED_BYTES", MIB // 8 if seed else 99 * MIB)
     monkeypatch.setattr(sections, "move_ranges", evict_and_move)
     asyncio.run(main())
+
+
+def some_large(rng, size):
+    """So that some sections lie across two parts of an object."""
+    return rng.randbytes(size * 8 if size > 400_000 else size)
+
+
+def test_sections_of_blocks_in_the_store_come_whole_among_the_others(tmp_path):
+    holder = Holder(tmp_path, 0, some_large)
+
+    async def check(section):
+        expected = steps.section(holder.blocks, section)
+        served = await holder.served(section, checked=section % 2 == 1, worth=section // 2)
+        for got in served, await holder.copied(section):
+            assert sorted(contents_of(got)) == sorted(contents_of(expected))
+
+    async def main():
+        keys = [key for key, data in enumerate(holder.blocks) if key % 2 or len(data) > PART_BYTES]
+        await holder.store(tmp_path / "store", keys)
+        with contextlib.closing(holder.porter):
+            await asyncio.gather(*map(check, range(4)))
+        holder.stored.told(Proxy(1, []))
+        with pytest.raises(sections.Gone):
+            await holder.copied(0)
+
+    assert max(map(len, holder.blocks)) > PART_BYTES
+    asyncio.run(main())
+
+
+def contents_of(gathered):
+    return (bytes(each) for each, _ in sections.blocks.contents(memoryview(gathered)))
+
+
+@pytest.mark.parametrize("harm", ["index", "section", "missing", "short"])
+def test_a_damaged_block_in_the_store_is_reported_and_never_served(tmp_path, harm):
+    holder, file = Holder(tmp_path, 0), tmp_path / "store" / FOLDER / "o1.0"
+
+    async def read_all():
+        for section in range(4):
+            await holder.copied(section)
+
+    async def main():
+        await holder.store(tmp_path / "store", [1])
+        with contextlib.closing(holder.porter):
+            if harm != "index":  # which is vouched for at the first read
+                await read_all()
+            data = bytearray(file.read_bytes())
+            data[20 if harm == "index" else -1] ^= 1
+            file.write_bytes(data[:-1] if harm == "short" else data)
+            if harm == "missing":
+                file.unlink()
+            with pytest.raises(OSError, match="an object is"):
+                await read_all()
+
+    asyncio.run(main())
+    assert [each.keys for each in holder.events if isinstance(each, Unserved)] == [[1]]
 
 
 @pytest.mark.parametrize("seed", range(3))

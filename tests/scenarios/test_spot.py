@@ -40,6 +40,19 @@ def test_a_shuffle_outlasts_all_its_workers_in_the_store():
     assert figures.losses == 8 and figures.redone == 0
 
 
+def store_fails(how, world, fleet):
+    """While the first shuffle is being read from it."""
+    faults = {"down": (world.store.fail, 8.0), "damaged": (world.store.harm, 0.2, False)}
+    world.after(14.0, *faults.get(how, (fleet.replace, "m0")))
+
+
+@pytest.mark.parametrize("fault", [None, "down", "damaged", "a proxy is lost"])
+def test_shuffles_may_be_larger_than_the_disks_if_there_is_a_store(fault):
+    job = partial(shuffles, parts=48, size=48 * MIB, seconds=0.5)  # twice what the workers hold
+    figures = Night(job, partial(store_fails, fault), 4, 128 * MIB, URL).run(bool(fault), limit=150)
+    assert figures.seconds < 150 and (figures.redone > 0) == (fault not in (None, "down"))
+
+
 def test_blocks_on_many_slow_disks_are_made_again_as_those_on_one_are():
     figures = Night(SPILLING, partial(disks_crawl, 4, 8.0), 8).run(limit=150.0)
     assert figures.seconds < 150.0 and figures.redone > 0

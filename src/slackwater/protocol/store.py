@@ -24,15 +24,22 @@ class Stamp(Record):
     value: int
 
 
+class Range(Record):
+    object: Object
+    start: int
+    size: int
+
+
 class Errand(Record):
-    """For a porter: to write, read, check or delete an object; to "stamp" the store or "compare"
-    with its stamp; or to "load" its library, or "create" or "prepare" its folder, both of which
-    try every right that it needs."""
+    """For a porter: to write, read, check or delete an object, or "read" some ranges; to "stamp"
+    the store or "compare" with its stamp; or to "load" its library, or "create" or "prepare" its
+    folder, both of which try every right that it needs."""
 
     verb: str
     object: Object | None = None
     stamp: Stamp | None = None
     part: int = 0  # the process takes an object one part to an errand
+    ranges: list[Range] = []
 
 
 class UseStore(Message):
@@ -54,3 +61,17 @@ class Deposited(Message):
     number: int
     name: str
     error: str = ""  # with none, the object has just been read whole
+
+
+class Proxy(Message):
+    """Has a worker serve these blocks' sections too, from the store. With none, it forgets all."""
+
+    exchange: int
+    objects: list[Object]
+
+
+class Unserved(Message):
+    """A proxy could not read these blocks, or found them damaged."""
+
+    keys: list[int]
+    error: str

@@ -20,7 +20,7 @@ from slackwater.protocol.libraries import Expected
 from slackwater.protocol.observing import Probe, Probed, Seen, Spent, Timed
 from slackwater.protocol.plugins import PluginState
 from slackwater.protocol.stamps import Stamps
-from slackwater.protocol.store import Deposit, Deposited, UseStore
+from slackwater.protocol.store import Deposit, Deposited, Proxy, Unserved, UseStore
 from slackwater.protocol.tasks import Describe as Describe
 from slackwater.protocol.tasks import Done as Done
 from slackwater.protocol.tasks import Drawn as Drawn
@@ -259,8 +259,8 @@ FromStore = Locate | Fetched | Declined | Offer | Vouched | Spilled | Damaged | 
 ToStore = Source | Acquire | Vouch | Free | Keep | Assemble | Directory | MeasureSections
 OfFolder = Stamps | HeldLocks | DeleteUnclaimed | ListUnclaimed | Inherited
 FromWatchers = Spent | Seen | Timed | Probed | Awaited | PluginState
-OfHoldings = Inventory | Bequest | Inherited | Deposited | Intent
+OfHoldings = Inventory | Bequest | Inherited | Deposited | Unserved | Intent
 OfItself = Register | Health | Heeded | Fenced | Farewell
 ToItself = WorkerWelcome | Rejected | Stop | Jury | Fence | UseStore | Deposit | IntentRecorded
 FromWorker = OfHoldings | OfItself | FromWatchers | FromStore | FromTasks
-ToWorker = ToItself | OfFolder | Ping | Probe | ToStore | ToTasks | Expected
+ToWorker = ToItself | OfFolder | Ping | Probe | ToStore | ToTasks | Expected | Proxy

@@ -17,7 +17,7 @@ from msgspec.msgpack import decode
 from slackwater.config.limits import MIB
 from slackwater.net.tokens import TOKEN_VARIABLE
 from slackwater.protocol.base import as_checksum
-from slackwater.protocol.store import Errand, Object
+from slackwater.protocol.store import Errand, Object, Range
 from slackwater.runtime import porter_process
 from slackwater.runtime.measures import anonymous_memory
 from slackwater.runtime.porter_process import DAMAGED, LENGTH_BYTES, PART_BYTES, Reply, framed
@@ -88,7 +88,7 @@ class Porter:
 
     def __init__(self, url: str, lanes: int, width: int = 0) -> None:
         self.url = url
-        self._lanes, self._width = lanes, width or lanes
+        self.lanes, self._width = lanes, width or lanes
         self._turns = asyncio.Semaphore(lanes)
         self._running: tuple[subprocess.Popen[bytes], socket.socket] | None = None
 
@@ -149,6 +149,13 @@ class Porter:
             await asyncio.sleep(0)
         if as_checksum(digest.intdigest()) != wanted.checksum:
             raise StoreError(DAMAGED)
+
+    async def read_ranges(self, ranges: list[Range], views: list[memoryview]) -> None:
+        """Of at most PART_BYTES in all. Nothing checks their bytes."""
+        with contextlib.closing(await self._open(Errand("read", ranges=ranges))) as lane:
+            await lane.reply()
+            for view in views:
+                await lane.fill(view)
 
     async def stream(self, wanted: Object) -> AsyncGenerator[memoryview, None]:
         """Reads ahead on free lanes. Raises before the last piece, unless all are right."""
@@ -248,7 +255,7 @@ class Porter:
             environment |= {"MALLOC_ARENA_MAX": "1", "MALLOC_MMAP_THRESHOLD_": str(MIB)}
             with theirs:
                 process = subprocess.Popen(
-                    [sys.executable, "-Pm", porter_process.__name__, self.url, str(self._lanes)],
+                    [sys.executable, "-Pm", porter_process.__name__, self.url, str(self.lanes)],
                     stdin=theirs.fileno(),
                     stdout=subprocess.DEVNULL,
                     stderr=subprocess.DEVNULL,  # a library's log may have credentials in it

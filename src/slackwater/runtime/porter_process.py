@@ -18,7 +18,7 @@ import socket
 import sys
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import cache
 from io import BufferedRWPair
 from typing import Any, TypeVar
@@ -28,10 +28,11 @@ from msgspec import Struct
 from msgspec.msgpack import decode, encode
 
 from slackwater.config.limits import MIB
-from slackwater.protocol.store import Errand, Stamp
+from slackwater.protocol.store import Errand, Range, Stamp
 from slackwater.system.folders import sync_folder
 
 T = TypeVar("T")
+_Cut = tuple[str, int, int]  # a file, and a start and an end in it
 
 FOLDER = "slackwater-store-1"
 PART_BYTES = 4 * MIB
@@ -42,6 +43,7 @@ LOADING_SECONDS = 3.0
 LENGTH_BYTES = 4  # before each message
 RETRY_SECONDS = 2.0  # from a request's first failure, or any other's latest success
 MOST_TRIES = 8
+RANGES_AT_ONCE = 16  # requests for one errand; each has a connection
 FIRST_BACKOFF_SECONDS, LONGEST_BACKOFF_SECONDS = 0.1, 5.0
 
 # What each kind of request does, and the right that it takes.
@@ -132,6 +134,20 @@ class _Store:
                 raise
             return b""
 
+    def get_ranges(self, cuts: list[_Cut], pieces: list[bytes | None]) -> None:
+        """Fills in those that are lacking, side by side if it can. A missing file's is empty."""
+        lacking = [at for at, each in enumerate(pieces) if each is None]
+        paths = [f"{self.folder}/{cuts[at][0]}" for at in lacking]
+        starts, ends = [cuts[at][1] for at in lacking], [cuts[at][2] for at in lacking]
+        at_once = {"batch_size": RANGES_AT_ONCE} if self.files.async_impl else {}
+        answers = self.files.cat_ranges(paths, starts, ends, on_error="return", **at_once)
+        for at, each in zip(lacking, answers, strict=True):
+            if isinstance(each, bytes | FileNotFoundError):
+                pieces[at] = each if isinstance(each, bytes) else b""
+                self.answered_at = time.monotonic()
+        if None in pieces:
+            raise answers[lacking.index(pieces.index(None))]
+
     def put(self, name: str, data: bytes) -> None:
         if not self.is_local:
             self.files.pipe_file(f"{self.folder}/{name}", data)
@@ -167,6 +183,8 @@ class _Request:
         store.check_mounted()
         if errand.stamp:
             self._stamp(errand.stamp, only_compares=verb == "compare")
+        elif errand.ranges:
+            return self._read_ranges(errand.ranges)
         elif errand.object is None:
             self._check_rights()
         else:
@@ -215,6 +233,15 @@ class _Request:
             raise _Fault(MISSING if data is None else DAMAGED)
         return data
 
+    def _read_ranges(self, ranges: list[Range]) -> bytes:
+        cuts = [cut for each in ranges for cut in _by_part(each)]
+        pieces: list[bytes | None] = [None] * len(cuts)
+        self._trying(_READ, self._store.get_ranges, cuts, pieces)
+        for (_, start, end), piece in zip(cuts, pieces, strict=True):
+            if len(piece or b"") != end - start:
+                raise _Fault(DAMAGED if piece else MISSING)
+        return b"".join(filter(None, pieces))
+
     def _trying(self, kind: tuple[str, str], action: Callable[..., T], *arguments: Any) -> T:
         """Backs off and tries again, for longer if the store is only busy."""
         store, tries, first_failed_at = self._store, 0, float("inf")
@@ -241,6 +268,13 @@ class _Request:
             if not is_busy:
                 store.connect(failed_at)
             gc.collect()  # the last client and the failed request's bytes are in cycles
+
+
+def _by_part(wanted: Range) -> Iterator[_Cut]:
+    start, end = wanted.start, wanted.start + wanted.size
+    for at in range(start - start % PART_BYTES, end, PART_BYTES):
+        name = f"{wanted.object.name}.{at // PART_BYTES}"
+        yield name, max(start - at, 0), min(end - at, PART_BYTES)
 
 
 def _describe(error: Exception) -> str:

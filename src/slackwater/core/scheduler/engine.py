@@ -60,7 +60,7 @@ from slackwater.protocol.exchanges import SectionSizes, Stalled
 from slackwater.protocol.intents import Intent
 from slackwater.protocol.observing import Probed, Seen, Spent, Timed
 from slackwater.protocol.plugins import PluginState
-from slackwater.protocol.store import Deposited
+from slackwater.protocol.store import Deposited, Unserved
 from slackwater.protocol.tasks import Recorded, Renew, Restarting
 from slackwater.protocol.truces import Farewell, Fenced, Heeded
 
@@ -211,6 +211,7 @@ class Engine:
             workers.Offer: manager.offered,
             workers.Vouched: arbiter.vouched,
             Deposited: storing.deposits.answered,
+            Unserved: storing.unserved,
             workers.Health: members.heartbeat,
             Spent: self.accounts.spent,
             workers.Awaited: members.heard_of,

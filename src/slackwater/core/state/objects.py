@@ -17,6 +17,8 @@ class Objects:
         self.count = self.size = 0  # of the whole ones
         self.also_held = 0  # bytes of workers' copies of those, as last counted
         self.relieved_at = float("-inf")  # when it was last making room on a full worker
+        self.dropped_at = float("-inf")  # when a worker last gave up a block to it
+        self.unserved: dict[str, float] = {}  # when each proxy last failed, if that was lately
 
     def of(self, result: Result) -> Object | None:
         """The store's copy of a result, if that counts."""

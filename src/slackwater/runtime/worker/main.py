@@ -38,7 +38,7 @@ from slackwater.protocol.environments import NAME
 from slackwater.protocol.intents import Intent, IntentRecorded
 from slackwater.protocol.observing import Probe, Probed
 from slackwater.protocol.plugins import LastWords, PluginState
-from slackwater.protocol.store import Deposit, Deposited, UseStore
+from slackwater.protocol.store import Deposit, Deposited, Proxy, Unserved, UseStore
 from slackwater.protocol.tasks import Erred, Run
 from slackwater.protocol.tokens import Keyring, Tokens
 from slackwater.protocol.truces import Farewell
@@ -57,6 +57,7 @@ from slackwater.runtime.worker.transfer.depositing import Depositing
 from slackwater.runtime.worker.transfer.peers import Peers
 from slackwater.runtime.worker.transfer.sections import Sections
 from slackwater.runtime.worker.transfer.shuffle import Gathering, count_links
+from slackwater.runtime.worker.transfer.stored_blocks import StoredBlocks
 from slackwater.system.heap import limit_arenas
 from slackwater.system.liveness import this_process
 from slackwater.system.requirements import Unsupported, check_machine
@@ -131,8 +132,10 @@ class Worker:
             Sightings(self._send_later),
             board,
         )
+        self._stored = StoredBlocks(lambda: self._depositing.porter(), self._answer)
         self._sections = sections = Sections(
-            settings.memory_limit, arena, spill, machine.store.find, self._report, self._step
+            *(settings.memory_limit, arena, spill, machine.store.find, self._report, self._step),
+            self._stored,
         )
         threads = Threads(min(1 + settings.slots // 2, MOST_LINK_THREADS))
         self._gathering = Gathering(
@@ -333,6 +336,7 @@ class Worker:
                 self._listener.use_certificate(message.certificate)
                 self._has_served = True
                 self._intents.ask_again()
+                self._stored.forget_all()
                 if not message.has_store:
                     self._depositing.use(UseStore("", 0))
             elif isinstance(message, Ping):
@@ -351,12 +355,14 @@ class Worker:
                 self._depositing.use(message)
             elif isinstance(message, Deposit):
                 self._depositing.deposit(message)
+            elif isinstance(message, Proxy):
+                self._stored.told(message)
             elif isinstance(message, IntentRecorded):
                 self._intents.answered(message)
             self._machine.handle(message, now)
         self._step()
 
-    def _answer(self, answer: Probed | Deposited | Intent | Tokens) -> None:
+    def _answer(self, answer: Probed | Deposited | Unserved | Intent | Tokens) -> None:
         self._unsent.append(answer)
         self._send()
 

@@ -20,7 +20,7 @@ from slackwater.core.scheduler.tasks.absences import Absences
 from slackwater.core.scheduler.tasks.inventories import Claims
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Result, Worker
-from slackwater.protocol.store import Errand
+from slackwater.protocol.store import Errand, Unserved
 from slackwater.protocol.views import StoreView
 
 SLICE = 1_000
@@ -29,6 +29,7 @@ REST_SECONDS, REST_SECONDS_A_STEP = 0.2, 1e-4  # between rounds that found nothi
 # at which tasks are held back, and applies while some are.
 FULL, FULL_WHEN_PRESSED = 0.75, 0.5
 REFUSAL_SECONDS = 1.0  # for which a worker counts as full once it has had no room for a task
+UNSERVED_SECONDS = 5.0  # for which a worker is no proxy, once it has failed as one
 LEAST_MOVED = 4_096  # bytes
 MOST_TRIED = 4  # holders of a result, past which only a worker that has written gets a copy
 
@@ -75,6 +76,15 @@ class Storing:
             self._witness.answered(errand, error, differs)
         if errand.verb == "compare" and not error:
             self.rows.note_behind(False)
+
+    def unserved(self, worker: Worker, news: Unserved) -> None:
+        """Other proxies are tried, while the scheduler reads those objects for itself."""
+        objects = self._objects
+        if worker.name not in objects.unserved:
+            self._cluster.note("error", None, worker, f"can't read from the store: {news.error}")
+        objects.unserved[worker.name] = self._cluster.now
+        for row in filter(None, map(objects.by_key.get, news.keys)):
+            self.rows.change(row, is_unchecked=objects.rows[row].is_whole)
 
     def publish(self, row: int, keys: Sequence[int]) -> None:
         self._published.pop(row, None)
@@ -165,6 +175,8 @@ class Storing:
         self._witness.cycle()
         self.deposits.cycle()
         self.last_copies.cycle()
+        lately = self._cluster.now - UNSERVED_SECONDS
+        self._objects.unserved = {n: at for n, at in self._objects.unserved.items() if at > lately}
         self._full = [each for each in self._cluster.workers.values() if self._excess(each) > 0]
         if self.upkeep.error or self.deposits.errors():
             self.upkeep.prepare()
@@ -236,6 +248,8 @@ class Storing:
         cluster, deposits = self._cluster, self.deposits
         excess = self._excess(worker) - deposits.leaving(worker)
         if excess > 0 and deposits.has_turn(worker):
+            # Or else a block would be fetched back at once.
+            is_crowded = cluster.stored > FULL_WHEN_PRESSED * cluster.capacity
             tasks = worker.assigned.values()
             taken = {dep for task in tasks for dep in task.deps[:SLICE]}
             large = (each for each in worker.held.values() if each.size >= LEAST_MOVED)
@@ -243,7 +257,7 @@ class Storing:
                 if excess <= 0 or not deposits.has_turn(worker):
                     break
                 is_tied = result in taken or result.key in cluster.requested_copies
-                is_tied |= exchange_of(result) is not None  # it would be fetched back at once
+                is_tied |= exchange_of(result) is not None and not is_crowded
                 if is_tied or result.group.session.principal.kept_quota:
                     continue
                 if deposits.begin(result, worker, "that worker is nearly full", drops=True):

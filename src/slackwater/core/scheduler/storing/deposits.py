@@ -12,6 +12,7 @@ from functools import partial
 from itertools import count, cycle
 
 from slackwater.core.replicas.arbiter import Arbiter
+from slackwater.core.replicas.exposure import exchange_of
 from slackwater.core.scheduler.storing.rows import Rows
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Result, Worker
@@ -162,6 +163,8 @@ class Deposits:
             self._arbiter.commit(
                 result, worker, f"{deposit.reason}; the store's copy was read whole"
             )
+            if exchange_of(result):
+                self._objects.dropped_at = self._cluster.now
 
     def _end(self, own: _Depositor, deposit: _Deposit) -> None:
         del own.under_way[deposit.number]

@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import Container, Iterable, Iterator, Set
+from collections.abc import Container, Iterable, Iterator, Mapping, Set
+from functools import partial
 from itertools import zip_longest
 
 from slackwater.core.state.cluster import Cluster
@@ -10,6 +11,7 @@ from slackwater.core.state.records import Result, Task, Worker
 from slackwater.exchange.blocks import Sizes, filled_sections
 from slackwater.protocol.exchanges import NOWHERE, Directory, MeasureSections, SectionSizes
 
+ProxyOf = Mapping[Result, Worker]  # see `proxies.py`
 _Places = dict[Worker | None, list[Result]]  # None has the blocks that are nowhere
 
 
@@ -22,9 +24,12 @@ def is_sound(holder: Worker) -> bool:
     return not any(_flaws(holder))
 
 
-def _best_holder(block: Result, current: Worker | None = None, zone: str | None = None) -> Worker:
+def _best_holder(
+    block: Result, proxies: ProxyOf, current: Worker | None = None, zone: str | None = None
+) -> Worker | None:
     """Readers keep to the `current` holder unless another is sounder, or in their `zone`."""
-    assert block.holders
+    if not (block.ready and block.holders):
+        return proxies.get(block) if block.ready else None
     if len(block.holders) == 1:
         return next(iter(block.holders))
     return min(
@@ -33,13 +38,15 @@ def _best_holder(block: Result, current: Worker | None = None, zone: str | None 
     )
 
 
-def is_readable(block: Result) -> bool:
-    return block.ready and bool(block.holders)
+def is_readable(block: Result, proxies: ProxyOf) -> bool:
+    return block.ready and (bool(block.holders) or block in proxies)
 
 
-def _would_move(blocks: Iterable[Result], holder: Worker, zone: str | None = None) -> bool:
+def _would_move(
+    blocks: Iterable[Result], proxies: ProxyOf, holder: Worker, zone: str | None = None
+) -> bool:
     """Whether any of these is no longer to be read there."""
-    return not all(is_readable(e) and _best_holder(e, holder, zone) is holder for e in blocks)
+    return any(_best_holder(each, proxies, holder, zone) is not holder for each in blocks)
 
 
 class Measurement:
@@ -47,11 +54,14 @@ class Measurement:
     becomes of the holder, since a block that is made again with the same checksum has those sizes.
     """
 
-    def __init__(self, cluster: Cluster, task: Task, rounds: Iterator[int]) -> None:
+    def __init__(
+        self, cluster: Cluster, task: Task, rounds: Iterator[int], proxies: ProxyOf
+    ) -> None:
         self.checksums: dict[Result, int] = {}  # of the blocks that have been measured
         self._cluster = cluster
         self._key = task.key
         self._rounds = rounds
+        self._proxies = proxies
         self._unasked = list(task.deps)
         self._asked: dict[int, tuple[Worker, dict[Result, int]]] = {}  # by round
         self.sizes = Sizes()
@@ -69,13 +79,13 @@ class Measurement:
     def ask(self) -> None:
         """About the blocks that can be read, and that no sound holder has been asked about."""
         for number, (holder, blocks) in list(self._asked.items()):
-            if not is_sound(holder) and _would_move(blocks, holder):
+            if not is_sound(holder) and _would_move(blocks, self._proxies, holder):
                 self._unasked += self._asked.pop(number)[1]
         unasked, self._unasked = self._unasked, []
         by_holder: dict[Worker, dict[Result, int]] = {}
         for block in unasked:
-            if is_readable(block) and (holder := _best_holder(block)).alive:
-                by_holder.setdefault(holder, {})[block] = block.checksum
+            if (best := _best_holder(block, self._proxies)) and best.alive:
+                by_holder.setdefault(best, {})[block] = block.checksum
             else:
                 self._unasked.append(block)
         for holder, blocks in by_holder.items():
@@ -105,7 +115,9 @@ class Measurement:
 class _ZoneSources:
     """Chooses the holder that one zone reads each block from, and tells it of those that move."""
 
-    def __init__(self, cluster: Cluster, key: int, checksums: dict[Result, int], zone: str) -> None:
+    def __init__(
+        self, cluster: Cluster, key: int, checksums: dict[Result, int], proxies: ProxyOf, zone: str
+    ) -> None:
         """Only blocks with these checksums are ever named."""
         self.readers: dict[Worker, None] = {}
         self.blocks: _Places = {None: list(checksums)}
@@ -113,6 +125,7 @@ class _ZoneSources:
         self._cluster = cluster
         self._key = key
         self._checksums = checksums
+        self._proxies = proxies
         self._zone = zone
         self._size = sum(each.size for each in checksums) or 1
         self._directory: Directory | None = None  # for new readers, until a block moves
@@ -129,8 +142,8 @@ class _ZoneSources:
         for holder in [each for each in self.blocks if holders is None or each in holders]:
             staying: list[Result] = []
             for block in self.blocks[holder]:
-                is_there = is_readable(block) and block.checksum == self._checksums[block]
-                best = _best_holder(block, holder, self._zone) if is_there else None
+                is_same = block.checksum == self._checksums[block]
+                best = _best_holder(block, self._proxies, holder, self._zone) if is_same else None
                 (staying if best is holder else moved.setdefault(best, [])).append(block)
             self.blocks[holder] = staying
             if not staying:
@@ -161,16 +174,18 @@ class _ZoneSources:
 class Sources:
     """Where an exchange's readers get each block. Those of one zone share a directory."""
 
-    def __init__(self, cluster: Cluster, key: int, checksums: dict[Result, int]) -> None:
-        self._cluster = cluster
+    def __init__(
+        self, cluster: Cluster, key: int, checksums: dict[Result, int], proxies: ProxyOf
+    ) -> None:
+        self._new_zone = partial(_ZoneSources, cluster, key, checksums, proxies)
         self._key = key
-        self._checksums = checksums
+        self._proxies = proxies
         self._zones: dict[str, _ZoneSources] = {}
 
     def tell(self, reader: Worker) -> bool:
         """Whether it is the first of its zone."""
         if is_first := (name := reader.zone) not in self._zones:
-            self._zones[name] = _ZoneSources(self._cluster, self._key, self._checksums, name)
+            self._zones[name] = self._new_zone(name)
         self._zones[name].tell(reader)
         return is_first
 
@@ -191,7 +206,7 @@ class Sources:
     def is_outdated(self, failed: str) -> bool:
         """Looks at the holders that are not sound, and at the one that has failed a reader."""
         return any(
-            holder.unreachable or _would_move(blocks, holder, name)
+            holder.unreachable or _would_move(blocks, self._proxies, holder, name)
             for name, zone in self._zones.items()
             for holder, blocks in zone.blocks.items()
             if holder is not None and (holder.address == failed or not is_sound(holder))

@@ -21,6 +21,7 @@ from slackwater.core.scheduler.base.chores import Chore
 from slackwater.core.scheduler.tasks.blocks import Measurement, Sources, is_readable, is_sound
 from slackwater.core.scheduler.tasks.failures import Failures
 from slackwater.core.scheduler.tasks.generations import Generations
+from slackwater.core.scheduler.tasks.proxies import Proxies, to_read_by_range
 from slackwater.core.scheduler.tasks.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import DONE, WAITING, Result, Task, Worker
@@ -44,6 +45,7 @@ class _Open:
 
     task: Task
     measurement: Measurement
+    proxies: Proxies
     lost: set[Result]  # blocks that are being made again, or fetched
     has_news: bool = False  # of those, since the last review
     sources: Sources | None = None  # once it has a reader
@@ -86,6 +88,8 @@ class Exchanges:
         environment = task.group.session.environment
         kept = (e for e in task.deps if e.ready and (e.is_at_scheduler or cluster.objects.of(e)))
         stranded = [each for each in kept if all(w.unreachable for w in each.holders or ())]
+        if stranded and (by_range := set(to_read_by_range(cluster, task))):
+            stranded = [each for each in stranded if each not in by_range]
         if wanted := [e for e in stranded if all(w.silent for w in coming.get(e.key, ()))]:
             self._spread(wanted, environment)
         unheld = [each for each in stranded if not each.holders]
@@ -110,8 +114,11 @@ class Exchanges:
         return has_declined, worker.stored + worker.asked_bytes - worker.capacity
 
     def start(self, task: Task) -> None:
-        measurement = Measurement(self._cluster, task, self._rounds)
-        self._open[task.key] = exchange = _Open(task, measurement, _lost_blocks(task))
+        (proxies := Proxies(self._cluster, task)).review()
+        measurement = Measurement(self._cluster, task, self._rounds, proxies.of)
+        self._open[task.key] = exchange = _Open(
+            task, measurement, proxies, _lost_blocks(task, proxies)
+        )
         self._unasked.append(exchange)
         self._ask_more()
 
@@ -130,7 +137,8 @@ class Exchanges:
         exchange.has_news = True
 
     def end(self, task: Task) -> None:
-        exchange = self._open.pop(task.key, None)
+        if exchange := self._open.pop(task.key, None):
+            exchange.proxies.close()
         if exchange and exchange.sources:
             exchange.sources.close()
             if not task.needed:
@@ -161,12 +169,13 @@ class Exchanges:
         ):
             return False
         if exchange.sources is None:
-            exchange.sources = Sources(cluster, task.key, exchange.measurement.checksums)
+            checksums = exchange.measurement.checksums
+            exchange.sources = Sources(cluster, task.key, checksums, exchange.proxies.of)
         elif locate.failed is not None and exchange.sources.is_outdated(locate.failed):
             exchange.sources.revise()
             exchange.has_news = True
         if exchange.sources.tell(worker):
-            exchange.has_news |= bool(_lost_blocks(task))
+            exchange.has_news |= bool(_lost_blocks(task, exchange.proxies))
         section = task.sections[result.key - task.key]
         cluster.tell(worker, Assemble(result.key, task.key, section))
         if locate.failed is None:
@@ -214,6 +223,8 @@ class Exchanges:
         users = (each.dependents[0] for each in latest if each.dependents)
         if (task := next((t for t in users if t.sections and t.state == WAITING), None)) is None:
             return
+        if cluster.settings.store and not task.group.session.principal.kept_quota:
+            return  # its blocks overflow there
         made = [block.size for block in task.deps if block.ready]
         teams = task.options.team[1] if task.options and task.options.team else 1
         size = teams * sum(made)
@@ -247,7 +258,8 @@ class Exchanges:
 
     def _review(self, exchange: _Open) -> None:
         task, sources = exchange.task, exchange.sources
-        exchange.lost, exchange.has_news = _lost_blocks(task), False
+        exchange.proxies.review()
+        exchange.lost, exchange.has_news = _lost_blocks(task, exchange.proxies), False
         exchange.rests_until = self._cluster.now + REST_SECONDS_A_BLOCK * len(task.deps)
         has_failed = any(block.task.failure for block in exchange.lost)
         if has_failed or not (exchange.measurement.is_current and self.fetch_blocks(task)):
@@ -288,11 +300,12 @@ class Exchanges:
 def _has_news(exchange: _Open) -> bool:
     """Of a lost block, that it is back, has failed, or is to be fetched. Or it lacks sizes."""
     is_back = any(each.ready or each.task.failure for each in exchange.lost)
-    return exchange.has_news or is_back or exchange.task.state != DONE
+    is_unsettled = exchange.task.state != DONE or exchange.proxies.are_outdated
+    return exchange.has_news or is_back or is_unsettled
 
 
-def _lost_blocks(task: Task) -> set[Result]:
-    return {block for block in task.deps if not is_readable(block)}
+def _lost_blocks(task: Task, proxies: Proxies) -> set[Result]:
+    return {block for block in task.deps if not is_readable(block, proxies.of)}
 
 
 def _most_room(worker: Worker) -> int:

@@ -86,6 +86,11 @@ class Depositing:
     def fetch(self, copy: Copy, address: str) -> None:
         self._errands.start(self._fetch(copy, address))
 
+    def porter(self) -> Porter:
+        """Raises OSError if this worker can't use the store."""
+        self._check_room()
+        return self._porter
+
     def close(self) -> None:
         self._porter.close()
 

@@ -1,4 +1,4 @@
-"""Reads sections of a worker's blocks, from memory or disk, without bringing a block back.
+"""Reads sections of a worker's blocks, from memory, disk or the store, and brings none back.
 
 Nothing is pinned, or the blocks that every output needs could never be evicted. What has moved
 while it was read is read again. Each section is sent with the checksum from its block's index, and
@@ -28,12 +28,14 @@ from slackwater.exchange.blocks import FRAME, Bytes
 from slackwater.net.blobs import send_slowly
 from slackwater.net.channel import Channel
 from slackwater.protocol.exchanges import Blocks, GetSections, MeasureSections, SectionSizes
+from slackwater.runtime.porter_process import DAMAGED
 from slackwater.runtime.serving import Errands
 from slackwater.runtime.worker.arena import Arena
 from slackwater.runtime.worker.rates import Stopwatch
 from slackwater.runtime.worker.spill.file import Damaged, SpillFile, Unreadable
 from slackwater.runtime.worker.spill.hangs import give_back
 from slackwater.runtime.worker.transfer.packed_sections import as_stretch
+from slackwater.runtime.worker.transfer.stored_blocks import FIRST_PLACE, StoredBlocks, split
 from slackwater.system.packing import Series
 from slackwater.system.pages import HUGE_PAGE, address_of
 from slackwater.system.ranges import move_ranges, read_ranges
@@ -112,11 +114,13 @@ class Sections:
         find: Callable[[int, int], Copy | None],
         report: Callable[[Event], None],
         step: Callable[[], None],
+        stored: StoredBlocks,
     ) -> None:
         """`report` tells the machine of an event, and `step` has it act on those so far."""
         self._arena = arena
         self._spill = spill
         self._find = find
+        self._stored = stored
         self._report = report
         self._step = step
         self._measuring = Errands()
@@ -264,6 +268,13 @@ class Sections:
 
         The thread does nothing else, since on a busy worker each call waits long for the GIL.
         """
+        if max(ranges[2::3]) >= FIRST_PLACE:
+            ranges, in_store = split(ranges)
+            if in_store:
+                work = self._filling[id(buffer)] = self._stored.read(buffer, in_store)
+                await asyncio.wrap_future(work)
+            if not ranges:
+                return
         work = self._filling[id(buffer)] = self._readers.submit(self._spill.read_ranges, ranges)
         with self.reading:
             async with self._spill.hangs.waiting():
@@ -293,6 +304,8 @@ class Sections:
         step = whole_pages(size) + PAGE
         if not size or step > self._buffer_bytes:
             return [left.pop()]
+        if not left[-1].index_digest:  # so nothing but its whole checksum can vouch for it
+            return [left.pop()]
         copies = [left.pop() for _ in range(min(self._buffer_bytes // step, len(left)))]
         others = []
         async with self._buffer() as buffer:
@@ -313,7 +326,7 @@ class Sections:
         return others
 
     def _block(self, key: int, checksum: int) -> Copy:
-        if (copy := self._find(key, checksum)) is None:
+        if (copy := self._find(key, checksum) or self._stored.find(key, checksum)) is None:
             raise Gone("a block is not here")
         return copy
 
@@ -330,9 +343,16 @@ class Sections:
 
     async def _load_index(self, copy: Copy) -> bytes:
         """Without a digest of the index, only the whole block's checksum can vouch for it."""
+        if copy.disk < FIRST_PLACE:
+            return await self._index_from(copy, self._spill.stream(copy))
+        async with self._stored.checking:
+            known = self._indexes.get(copy.index_digest)
+            return known or await self._index_from(copy, self._stored.stream(copy))
+
+    async def _index_from(self, copy: Copy, stream: AsyncGenerator[memoryview, None]) -> bytes:
         index, size = bytearray(), 0
         try:
-            async with contextlib.aclosing(self._spill.stream(copy)) as parts:
+            async with contextlib.aclosing(stream) as parts:
                 async for part in parts:
                     size = size or blocks.index_size(part)
                     index += part[: size - len(index)]
@@ -357,6 +377,9 @@ class Sections:
         return index
 
     def _fail(self, copy: Copy) -> None:
+        if copy.disk >= FIRST_PLACE:
+            self._stored.failed([copy.key], DAMAGED)
+            raise OSError(DAMAGED)
         if self._find(copy.key, copy.checksum) is not copy:
             raise Gone("a block was let go while it was being read")
         self._report(Doubted(copy))
