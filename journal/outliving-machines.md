@@ -117,7 +117,7 @@ but a proxy has nowhere to keep them: its memory and disk are full. It was not b
 
 ## Not waiting out a silence
 
-A block with one copy was made again only once its holder had been given up, 3.2 s after it fell silent. After an earlier loss, it is
+A block with one copy was made again only once its holder had been given up, 3.2 s after it fell silent. Once machines keep being lost, it is
 now made again at once (`rescue.remake_silent`). The silent copy stays on record, and unsent runs are called off if it is heard.
 
 | Simulated seconds | Before | This alone | And the last shuffle's copies kept |
@@ -125,6 +125,9 @@ now made again at once (`rescue.remake_silent`). The silent copy stays on record
 | Small; a loss every 5 s | 34.8 | 29.5 | |
 | Large; lives of 20 to 120 s, the worst seed | 86.9 | 75.5 | |
 | Two shuffles on 8 machines with disks of 4 times one; a loss every 6 s; four seeds | 48, not in 200, 90, 90 | 185, 35, 36, 72 | 42, 36, 36, 36 |
+
+At first any silence did that. A simulated fleet whose workers were often late then made half of its sources again after one loss. So
+it now takes two losses, more losses than false alarms in the last 30 s, and a minority that is silent.
 
 The last row's test had passed by the luck of its seed. Blocks that were being read gave way for room at 65%, even those of the last
 shuffle, from which nothing is made. With the first shuffle's lingering, they were never all copied. Now only blocks that feed a later
@@ -149,6 +152,7 @@ frees as much as it makes, and waited 30 s for room there. A slow disk's estimat
 
 - A task that is sent to a machine in the last moments before it vanishes waits 4 s. In traces, a stage's last task was sent to the
   oldest idle worker time after time, and that was the next to go.
-- A first hop's blocks get no copies. Past 64 workers, second copies are spread over all of them, so a reader may need more links
-  after a loss. A simulated join on 72 workers, with a loss every 5 s and 30 s to notice each, took 206 s against 14.
+- A first hop's blocks get no copies. That was tried, by taking their exception out of `exposure.of_blocks`. A simulated join of 576 GB
+  on 72 workers, with a loss every 2 s, took 59 s with them and 33 without, against 17 with no loss. At half the size both took 21.
+- Past 64 workers, second copies are spread over all of them, so a reader may need more links after a loss.
 - A restarted scheduler forgets the losses.

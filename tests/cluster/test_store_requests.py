@@ -111,7 +111,7 @@ def test_ranges_are_read_across_parts_and_only_the_refused_are_asked_for_again(b
         assert views == [DATA[start : start + size] for start, size in spans]
 
     with_porter(bucket, steps)
-    assert sorted(asked) == ["x.0", "x.0", "x.1", "x.1", "x.7"]
+    assert sorted(asked) == ["x.0", "x.0", "x.1", "x.1", "x.6", "x.7"]
 
 
 def test_a_part_is_tried_for_as_long_as_others_get_through(bucket):

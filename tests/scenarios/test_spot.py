@@ -75,23 +75,23 @@ def test_tasks_that_only_return_numbers_soon_start_again_after_many_machines_van
 
 
 @pytest.mark.parametrize("is_back", [False, True])
-def test_after_a_loss_a_silent_workers_blocks_are_made_again_until_it_is_heard(is_back):
+def test_after_two_losses_a_silent_workers_blocks_are_made_again_until_it_is_heard(is_back):
     seen = {}
 
     def losses(world, fleet):
         def look():
             cluster = world.scheduler.machine.cluster
-            seen["lost"], seen["made"] = (
-                cluster.totals.workers_lost,
-                cluster.totals.tasks_recomputed,
-            )
-            seen["asked"] = sum("it is silent" in each[-1] for each in cluster.decisions)
+            asked = {each[2] for each in cluster.decisions if "it is silent" in each[-1]}
+            twice = (each.key for each in world.work.tasks.values() if each.finishes > 1)
+            seen["lost"], seen["asked"] = cluster.totals.workers_lost, len(asked)
+            seen["made"] = sum(each.name in asked for each in cluster.results(twice))
 
         world.after(0.0, fleet.replace, "m0")
-        world.after(6.0, Faults(world).freeze, "m1w0", 1.2 if is_back else None)
-        world.after(9.3, look)
+        world.after(2.5, fleet.replace, "m4")
+        world.after(7.0, Faults(world).freeze, "m1w0", 1.2 if is_back else None)
+        world.after(10.3, look)
 
     job = partial(shuffles, parts=128, size=32 * MIB, seconds=0.25, rounds=1)
     assert Night(job, losses, machines=4).run(limit=40.0).seconds < 40.0
-    assert seen["lost"] == 1 and seen["asked"] > 10
+    assert seen["lost"] == 2 and seen["asked"] > 10
     assert seen["made"] <= 3 if is_back else seen["made"] > 3

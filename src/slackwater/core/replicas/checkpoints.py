@@ -149,9 +149,17 @@ class Checkpoints:
         while self._unswept and len(held) < tuning.SWEPT_AT_ONCE:
             held += self._unswept.pop(0).held.values()
         unsafe = [each for each in held if exposure.exchange_of(each) and not is_safe(each)]
-        if unsafe and self._silent:
+        if unsafe and self._silent and self._is_silence_telling():
             self.hedge(unsafe)
         return unsafe
+
+    def _is_silence_telling(self) -> bool:
+        """Whether workers keep being lost, and more often than silent ones are heard again."""
+        since = self._cluster.now - tuning.CALM_SECONDS
+        false_alarms = sum(each > since for each in self._cluster.heard_again)
+        is_likely = false_alarms <= self.loss_rate() * tuning.CALM_SECONDS
+        is_few = 2 * len(self._silent) < len(self._cluster.workers)
+        return is_likely and is_few and len(self._losses) > 1
 
     def _keep(self, results: list[Result], reason: str) -> None:
         cluster = self._cluster

@@ -80,6 +80,7 @@ class Membership:
         worker.heard, self._heard_any = self.listening, True
         if worker.silent and worker.alive:
             worker.silent = False
+            self._cluster.heard_again.append(self._cluster.now)
             self._update_open(worker)
 
     def hear_all(self, workers: Iterable[Worker]) -> None:
