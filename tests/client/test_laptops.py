@@ -23,14 +23,7 @@ HERE = Path(__file__).parent
 
 def test_a_client_that_lacks_linux_gets_one_machines_answers(fleet, tmp_path):
     fleet.start(workers=2, cap="1GiB")
-    program = [
-        "/tmp/stub.py",
-        HERE / "laptop.py",
-        "Windows",
-        HERE / "on_a_laptop.py",
-        fleet.address,
-        tmp_path,
-    ]
+    program = [HERE / "laptop.py", "Windows", HERE / "on_a_laptop.py", fleet.address, tmp_path]
     done = subprocess.run(
         [sys.executable, "-P", *program], env=fleet.environment, capture_output=True, text=True
     )
