@@ -23,6 +23,18 @@ Any other such group is guessed at the job's usual task. A time left is given on
 fifth of what is left is guessed. Progress is not kept from falling: a bar that held a wrong 50%
 would hide the correction.
 
+### Stages
+
+The fifth was not enough. Four merges after a hundred reads are guessed at 4% of the job, so the bar
+showed the reads' share as the whole, and fell when the first merge took 200 times as long. Now any four
+untimed tasks of one kind make it a guess. Meanwhile screens show what is known: the stage, the share of
+its tasks, and the time left in the kinds that have begun. In one merge of 3.5 s, the first estimate
+for a stage was 7 s where it took 1, as processes were still starting, and the next was right.
+
+A module that took 1.5 s to import made a straggler of the first task in each process, since the clock
+of imports takes any gap over 0.1 s for the task's own work. The profiler's samples show which it is, so
+the larger of the two now counts.
+
 ## What running tasks wait for
 
 48 tasks that each wrote and synced 128 MiB were told that more slots would help, because the only

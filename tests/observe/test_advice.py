@@ -1,5 +1,7 @@
 """Progress, advice and banners follow what a job really does. None of these reads a clock."""
 
+import re
+
 import pytest
 from msgspec.structs import replace
 
@@ -154,3 +156,23 @@ def test_a_policy_is_called_failing_until_it_works_again():
     policy.is_broken = False
     desk.wait(15)
     assert not problems(desk.handle(events.Inspect("status", {})))
+
+
+def test_a_stage_is_shown_while_a_later_one_may_take_any_time():
+    desk, ann = started("a")
+    reads = [ann.spec() for _ in range(100)]
+    specs = reads + [replace(ann.spec([reads[-1].key]), group=1) for _ in range(4)]
+    ann.change(clients.Submit, 1, "job", 104, ["read", "merge"], specs, [e.key for e in specs])
+    for count, spec in enumerate(reads[:-1], start=1):
+        finish(desk, spec.key, 0.1)
+        job = report(desk).job
+        assert job.is_guess and job.stage.done == count / 100
+        if count == 55:
+            assert job.stage.left == pytest.approx(4.5, abs=0.5)
+            assert re.fullmatch(
+                r"Stage read: 55%, about \d s left; then 1 more stage", notes_on(job).stage
+            )
+    finish(desk, reads[-1].key, 0.1)
+    assert notes_on(report(desk).job).stage == "Stage merge: 0%"
+    finish(desk, specs[100].key, 20.0)
+    assert not notes_on(job := report(desk).job).stage and job.left > 40

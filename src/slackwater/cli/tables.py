@@ -286,6 +286,7 @@ def _show_jobs(jobs: list[JobView]) -> None:
             for job, notes in noted
         ),
     )
+    _table(["JOB", "NOW"], ([job.id, notes.stage] for job, notes in noted if notes.stage))
     _table(
         ["JOB", "ERRORS AND DELAYS"],
         ([job.id, line] for job, notes in noted for line in notes.faults + notes.remarks),

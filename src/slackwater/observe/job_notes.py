@@ -11,6 +11,7 @@ SHORT_OF_CORES = 0.6  # of its running tasks, computing where no core was spare
 WAITING = 0.5  # of its running tasks, in one kind of wait
 THRASHING = 0.1  # of the bytes copied for it, that were copied again
 MOST_LISTED_ERRORS = 3  # in a list of jobs, or a sentence
+STAGE_CHARS = 40
 
 
 class Notes(Struct):
@@ -20,6 +21,7 @@ class Notes(Struct):
     progress: str
     faults: list[str]
     remarks: list[str]
+    stage: str = ""
 
 
 def notes_on(job: JobView) -> Notes:
@@ -36,17 +38,29 @@ def notes_on(job: JobView) -> Notes:
         remarks.append(f"The cores {'are' if job.state == 'running' else 'were'} the limit.")
     elif job.in_io >= WAITING:
         remarks.append(f"{io_text(job)}.")
-    return Notes(job.shown_state, progress_text(job), faults, remarks)
+    return Notes(job.shown_state, progress_text(job), faults, remarks, stage_text(job))
 
 
 def progress_text(job: JobView) -> str:
     if job.is_guess:
         return f"{job.finished:,} of {job.tasks:,} tasks"
-    done = f"{int(100 * job.done)}%"
-    if job.left is None:
-        return done
-    left = f"{max(job.left, 1):.0f} s" if job.left < 120 else seconds_text(job.left)
-    return f"{done}, about {left} left"
+    return _share_text(job.done, job.left)
+
+
+def stage_text(job: JobView) -> str:
+    """Says what can be told of a job whose later stages have not been timed."""
+    if not (job.is_guess and (stage := job.stage)):
+        return ""
+    later = f"; then {count_text(stage.to_come, 'more stage')}" if stage.to_come else ""
+    name = stage.name if len(stage.name) <= STAGE_CHARS else f"{stage.name[: STAGE_CHARS - 3]}..."
+    return f"Stage {name}: {_share_text(stage.done, stage.left)}{later}"
+
+
+def _share_text(done: float, left: float | None) -> str:
+    if left is None:
+        return f"{int(100 * done)}%"
+    time = f"{max(left, 1):.0f} s" if left < 120 else seconds_text(left)
+    return f"{int(100 * done)}%, about {time} left"
 
 
 def is_short_of_cores(job: JobView) -> bool:

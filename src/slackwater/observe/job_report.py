@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import asdict, astuple
 
 from slackwater.observe.causes import elapsed_by_cause, main_cause, total_of
-from slackwater.observe.job_notes import errors, failed_text, progress_text
+from slackwater.observe.job_notes import errors, failed_text, progress_text, stage_text
 from slackwater.observe.text import (
     count_text,
     printable,
@@ -154,6 +154,7 @@ def _text(report: Report) -> str:
         f"{job.finished:,} of {count_text(job.tasks, 'task')} in {seconds_text(job.seconds)}"
         + f"; {progress_text(job)}"
         * (job.state == "running"),
+        *filter(None, [stage_text(job)]),
         main_cause(report)[1],
         *_error_lines(report),
         "",

@@ -121,6 +121,15 @@ class Obstacle(Struct):
     to_resume: str = ""  # its job's id, if it only waits for its user after a restore
 
 
+class Stage(Struct):
+    """The kind of task that has most of the work that is under way."""
+
+    name: str
+    done: float  # the share of its tasks
+    left: float | None  # seconds, for it and the other kinds that have begun
+    to_come: int  # further kinds, none of whose tasks has finished
+
+
 class JobView(Struct):
     id: str  # "SESSION-JOB"
     name: str
@@ -146,6 +155,7 @@ class JobView(Struct):
     max_slots: int = 0  # that its user may now hold, or 0 for all
     is_queued: bool = False  # it is a script that waits for a worker
     is_guess: bool = False  # `done` is, since much of the work left is of a kind not yet timed
+    stage: Stage | None = None
 
     @property
     def shown_state(self) -> str:

@@ -30,6 +30,7 @@ export function drawJobs(jobs, notes) {
   const bar = (job) => [
     element("progress", { className: job.state, max: 1, ...(job.is_guess ? {} : { value: job.done }), ariaLabel: "Work done" }),
     ...(job.state === "running" ? [element("span", { className: "note" }, notes[job.id].progress)] : []),
+    ...lines([notes[job.id].stage].filter(Boolean), "note"),
   ];
   drawTable("jobs", notable("jobs", kinds, "started"), (job) => job.id, [
     ["name", (job) => [link("job", job.id, job.name || job.id), ...said(job)], "name"],

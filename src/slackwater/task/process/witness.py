@@ -32,6 +32,7 @@ IDLE_SECONDS = 2.0  # without a task, after which the sampler sleeps until the n
 DEEPEST = 60  # frames; the middle of a deeper stack is left out
 MOST_LOGGED = 256 * KIB  # by one task
 LONGEST_TRACEBACK = 6_000  # characters
+_IMPORT = "import\t<importlib>\t0"
 _PLAIN = (str, int, float, bool, type(None))
 
 
@@ -39,6 +40,7 @@ class Witness:
     """Its thread starts with the first task that is watched, which set-up is not."""
 
     def __init__(self, link: Link) -> None:
+        self.importing = 0.0  # seconds for which tasks were seen in imports; its owner resets it
         self._link = link
         self._pid = 0
         self._stacks = -1
@@ -101,6 +103,8 @@ class Witness:
                 now = monotonic()
                 if self._base is not None:
                     self._seconds[stack := self._stack()] += now - looked
+                    if _IMPORT in stack:
+                        self.importing += now - max(looked, self._began)
                     if os.fstat(self._stacks).st_size == len(observing.STACK_WANTED):
                         os.write(self._stacks, stack.encode())
                     interval = min(interval * SLOWING, LAST_INTERVAL)
@@ -118,7 +122,7 @@ class Witness:
             while frame is not None and frame is not self._base:
                 code = frame.f_code
                 if code.co_name == "_find_and_load":  # the insides of an import are long and dull
-                    lines = ["import\t<importlib>\t0"]
+                    lines = [_IMPORT]
                 else:
                     lines.append(f"{code.co_name}\t{code.co_filename}\t{frame.f_lineno or 0}")
                 frame = frame.f_back

@@ -12,13 +12,14 @@ from slackwater.core.scheduler.accounts.work import work_of
 from slackwater.core.scheduler.placement.constraints import has_resources, resources_of, tied_to
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import QUEUED, RESERVING, Group, Job, Task, Worker
-from slackwater.protocol.views import JobView, Obstacle, Straggler, TaskTime
+from slackwater.protocol.views import JobView, Obstacle, Stage, Straggler, TaskTime
 
 STRAGGLING = 4  # times as long as the tasks like it
 STALE_SECONDS = 2.0  # for what a worker last said of a job's tasks
 MOST_DEMANDS = 32  # of one job, that are looked at for one that can't be met
 LEAST_LOOKS = 12  # the first few may find processes that are only starting
 MOST_GUESSED = 0.2  # of the work that is left, if a share or a time is to be shown
+LEAST_WIDE = 4  # tasks. So many of a kind that is not yet timed may take longer than all the rest
 
 
 class Outlook:
@@ -84,10 +85,17 @@ class Outlook:
         if (work := work_of(job, self._cluster)) is None:
             return
         view.done = work.spent / (work.spent + work.left)
-        view.is_guess = work.guessed > MOST_GUESSED * work.left
-        is_unknown = view.is_guess or obstacle or (view.straggler and view.straggler.task.running)
-        if is_served and not is_unknown and (slots := account.recent_slots(now)):
+        wide = [each for each in work.untimed if each.active >= LEAST_WIDE]
+        view.is_guess = bool(wide) or work.guessed > MOST_GUESSED * work.left
+        is_held_up = obstacle or (view.straggler and view.straggler.task.running)
+        slots = account.recent_slots(now) if is_served and not is_held_up else 0.0
+        if slots and not view.is_guess:
             view.left = max(work.left / slots, work.longest / 2)
+        if job.received >= job.declared and (stage := work.stage or next(iter(wide), None)):
+            runs = stage.report.runs
+            left = (work.left - work.guessed) / slots if slots and work.stage else None
+            done, to_come = runs / (runs + stage.active), len(wide) - (stage in wide)
+            view.stage = Stage(stage.report.name, done, left, to_come)
 
     def _obstacle(self, job: Job) -> Obstacle | None:
         held = job.awaiting_user or [job.to_resume]

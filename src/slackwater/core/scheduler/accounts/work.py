@@ -18,6 +18,8 @@ class Work(NamedTuple):
     left: float
     guessed: float  # the part of that in groups with no finished task to go by
     longest: float  # of one task that is left
+    stage: Group | None  # of those with a finished task, the one with most work left
+    untimed: list[Group]  # that have tasks left, and none finished
 
 
 def work_of(job: Job, cluster: Cluster) -> Work | None:
@@ -30,15 +32,15 @@ def work_of(job: Job, cluster: Cluster) -> Work | None:
     to_do = [(group.active, each) for group, each in costs.items() if group.active]
     if (unsent := job.declared - job.received) > 0:
         to_do.append((unsent, spent / sum(group.report.tasks for group in costs)))
-    guesses = [
-        (group.active, _guess(group, cluster, usual, costliest))
-        for group in job.groups.values()
-        if group.active and not costs.get(group)
-    ]
+    untimed = [group for group in job.groups.values() if group.active and not costs.get(group)]
+    guesses = [(group.active, _guess(group, cluster, usual, costliest)) for group in untimed]
     if not (left := sum(tasks * each for tasks, each in to_do + guesses)):
         return None
     guessed = sum(tasks * each for tasks, each in guesses)
-    return Work(spent, left, guessed, max(each for _, each in to_do + guesses))
+    begun = {group: group.active * each for group, each in costs.items() if group.active * each}
+    stage = max(begun, key=begun.__getitem__, default=None)
+    untimed = [group for group, (_, each) in zip(untimed, guesses, strict=True) if each]
+    return Work(spent, left, guessed, max(each for _, each in to_do + guesses), stage, untimed)
 
 
 def _slot_seconds(group: Group) -> float:
