@@ -10,7 +10,6 @@ A *ticket* is the number in a token that says whose it is.
 
 from __future__ import annotations
 
-import hmac
 import re
 
 from slackwater.protocol.base import TASK_TICKET, Message
@@ -45,6 +44,8 @@ def keyring(token: Token) -> Keyring:
 
 
 def derived(key: str, purpose: bytes) -> str:
+    import hmac  # which would add 3.5 MiB of OpenSSL to every task process
+
     return hmac.new(key.encode(errors="surrogateescape"), purpose, "sha256").hexdigest()
 
 
