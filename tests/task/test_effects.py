@@ -20,6 +20,7 @@ from slackwater.protocol.base import Fence
 from tests.libraries.s3 import S3
 
 FRAME = {"a": [1, 2, 3]}
+FILES_CLOCK = 5  # CLOCK_REALTIME_COARSE, which moves in ticks of some milliseconds
 
 
 @pytest.fixture(scope="module")
@@ -35,8 +36,9 @@ def folder(tmp_path):
     pd.DataFrame(FRAME).to_parquet(tmp_path / "old.parquet")
     with closing(sqlite3.connect(tmp_path / "old.db")) as database:
         database.execute("create table t (a)")
-    for each in tmp_path.iterdir():
-        os.utime(each, (0, 0))  # as files' times move in ticks of some milliseconds
+    changed = max(each.stat().st_ctime_ns for each in tmp_path.iterdir())
+    while time.clock_gettime_ns(FILES_CLOCK) <= changed:  # or a task would seem to have done that
+        os.sched_yield()
     return tmp_path
 
 
