@@ -11,10 +11,12 @@ from dask.dataframe.dask_expr._merge import BlockwiseMerge
 from dask.utils import M, methodcaller
 from pandas.api.types import is_list_like, is_scalar
 
+from slackwater.dask_compat.batches.counting import cut_count, cut_head, cut_value_counts
 from slackwater.dask_compat.batches.explosions import Explosion
 from slackwater.dask_compat.batches.grouping import Distinct, Groups
 from slackwater.dask_compat.batches.joins import Join
 from slackwater.dask_compat.batches.pipeline import Cutter
+from slackwater.dask_compat.batches.pivots import Pivot
 from slackwater.dask_compat.batches.sorting import Sort
 from slackwater.dask_compat.exchanges.indexes import are_columns
 from slackwater.dask_compat.exchanges.merges import keys_of
@@ -44,11 +46,16 @@ def cutter_of(expr: Any) -> Cutter | None:
         return of_reduction(expr, expr.aggregate_kwargs or {})
     if kind is _reductions.Chunk and expr.kind in (_reductions.DropDuplicates, _reductions.Unique):
         return of_reduction(expr, expr.chunk_kwargs or {})
+    if is_pivot(expr):
+        return Pivot(adds=expr.kind is _reductions.PivotTableSum)
     if is_total(expr):
-        return _by_columns(expr)
+        return _by_columns(expr) or _by_counts(expr)
+    if kind is _expr.BlockwiseHead and type(expr._meta) in (pd.DataFrame, pd.Series):
+        return cut_head
     if kind is _expr.ExplodeSeries and type(expr.frame._meta) is pd.Series:
         return Explosion(None)
-    # Dask may give a frame's to a series, which takes the column for `ignore_index`.
+    if kind is _expr.ExplodeFrame and type(expr.frame._meta) is pd.Series:
+        return Explosion(None, bool(expr.column))  # which a series takes for `ignore_index`
     if kind is _expr.ExplodeFrame and type(expr.frame._meta) is pd.DataFrame:
         return Explosion(_listed(expr.column))
     if kind is _shuffle.SortIndexBlockwise and type(expr._meta) in (pd.DataFrame, pd.Series):
@@ -107,6 +114,18 @@ def is_total(expr: Any) -> bool:
     series = (each._meta for each in expr.by if isinstance(each, _expr.Expr))
     names = (getattr(each, "name", None) for each in series)
     return expr.frame.ndim == 1 or set(expr.frame.columns).isdisjoint(names)
+
+
+def is_pivot(expr: Any) -> bool:
+    is_first_step = type(expr) is _reductions.Chunk and type(expr.frame._meta) is pd.DataFrame
+    return is_first_step and issubclass(expr.kind, _reductions.PivotTableAbstract)
+
+
+def _by_counts(expr: Any) -> Cutter | None:
+    is_series = type(expr.frame._meta) is pd.Series
+    if expr.kind is _reductions.Len or (expr.kind is _reductions.Count and is_series):
+        return cut_count
+    return cut_value_counts if expr.kind is _reductions.ValueCounts and is_series else None
 
 
 def _by_columns(expr: Any) -> Total | None:

@@ -11,7 +11,7 @@ import pandas as pd
 from pandas.api.types import is_list_like
 
 from slackwater.dask_compat.batches import sizes
-from slackwater.dask_compat.batches.partitions import Source, Spooled, twice
+from slackwater.dask_compat.batches.partitions import Source, Spooled, numbered, twice
 from slackwater.exchange import sharing
 from slackwater.exchange.slices import runs_within
 
@@ -24,6 +24,7 @@ class Explosion:
     """The cutter of its task."""
 
     columns: list[Any] | None  # of lists; None for a series
+    is_numbered: bool = False
 
     def __call__(self, task: Any, values: dict[Any, Any]) -> Any:
         (key,) = task.dependencies
@@ -62,6 +63,9 @@ class _Exploded(Source):
         self._latest: Any = None
 
     def batches(self) -> Iterator[Any]:
+        return numbered(self._batches()) if self._explosion.is_numbered else self._batches()
+
+    def _batches(self) -> Iterator[Any]:
         for rows in self._rows.batches() if type(self._rows) is Spooled else [self._rows]:
             if not len(rows):
                 yield self._exploded(rows)

@@ -36,6 +36,7 @@ from slackwater.task.data.disk import NoRoomError
 from slackwater.task.worker import let_go_of_inputs, note_cut
 
 SPLIT_COPIES = 12  # of text, that its words take as Python's objects
+SPLIT_PARTS = 6  # into which a batch is cut for that
 
 Values = dict[Any, Any]  # by their keys
 # Given a task and its inputs, of which some may be `Spooled`, it gives the task's result or a
@@ -65,10 +66,10 @@ class Pipeline:
     may_spool: bool = False  # its result, since the only user can take a `Spooled`
     is_written: bool = False  # and that user is a writer
     light: tuple[Any, ...] = ()  # the steps that only pick columns, or move labels
-    splits: Any = None  # the key of the rows that it reads, if a step makes lists of their words
+    splits: Any = None  # the key of its source, if a step makes lists of their words
 
     def __call__(self, *arguments: Any) -> Any:
-        if self.may_spool and any(isinstance(each, File | _Deferred) for each in arguments):
+        if self.may_spool and any(map(is_put_off, arguments)):
             return _Deferred(self, arguments)
         return self.run(arguments)
 
@@ -76,21 +77,25 @@ class Pipeline:
         values = dict(zip(self.inputs, map(taken, arguments), strict=True))
         left = dict(self.tasks)
         last = next(reversed(left))
-        if type(rows := values.get(self.splits)) in (pd.DataFrame, pd.Series):
-            values[self.splits] = rows if (cut := too_large(rows, 0, SPLIT_COPIES)) is None else cut
-        del rows
         for key in self.inputs:
-            if isinstance(values[key], Source):
-                try:
-                    self._run_batches(key, values[key], values, left, last)
-                except CannotSliceError:
-                    values[key] = values[key].whole()
+            self._follow(key, values, left, last)
         while left:
             key = next(iter(left))
             self._run(key, left.pop(key), values, left, last)
             for each in values.keys() - {last}.union(*map(_dependencies, left.values())):
                 del values[each]
         return values[last] if self.may_spool else whole_of(values[last])
+
+    def _follow(self, key: Any, values: Values, left: Values, last: Any) -> None:
+        """Runs the steps after a value on its batches, if it is a source or they would not fit."""
+        if key == self.splits and type(values[key]) in (pd.DataFrame, pd.Series):
+            cut = too_large(values[key], 0, SPLIT_COPIES)
+            values[key] = values[key] if cut is None else cut
+        if isinstance(values[key], Source):
+            try:
+                self._run_batches(key, values[key], values, left, last)
+            except CannotSliceError:
+                values[key] = values[key].whole()
 
     def _run(self, key: Any, task: Any, values: Values, left: Values, last: Any) -> None:
         if cutter := self.cutters.get(key):
@@ -107,7 +112,7 @@ class Pipeline:
                 let_go_of_inputs()
             values[each] = whole_of(values[each])
         values[key] = task(values)
-        return None
+        return self._follow(key, values, left, last) if key == self.splits else None
 
     def _run_batches(
         self, key: Any, source: Source, values: Values, left: Values, last: Any
@@ -124,7 +129,8 @@ class Pipeline:
                 return
             given = {e: values.get(e) for task in steps.values() for e in task.dependencies}
             is_light = steps.keys() <= {*self.light}
-            run = partial(_Pass, source, key, steps, self.by_row, given)
+            parts = SPLIT_PARTS if key == self.splits and not is_light else 1
+            run = partial(_Pass, source, key, steps, self.by_row, given, parts)
             is_written = is_light and self.is_written and wanted == [last]
             try:
                 if is_kept := bool(is_written and source.settled and _is_steady(source.settled)):
@@ -163,11 +169,21 @@ class _Deferred:
     arguments: tuple[Any, ...]
 
 
+def is_put_off(value: Any) -> bool:
+    """Whether it stands for a large file's rows, which have yet to be read."""
+    return isinstance(value, File | _Deferred)
+
+
 def taken(argument: Any) -> Any:
     """A frame or a `Partition`, from what a reading or a pipeline gave."""
     if type(argument) is _Deferred:
         return argument.pipeline.run(argument.arguments)
     return argument.take() if type(argument) is Handed else argument
+
+
+def as_table(partition: Any) -> Any:
+    """For a lookup table, which is stored. Each merge reads a large file's for itself."""
+    return partition if is_put_off(partition) else whole_of(taken(partition))
 
 
 def spooled_if_large(argument: Any) -> Any:
@@ -189,10 +205,16 @@ class _Pass:
     """One run of a source's batches through the steps."""
 
     def __init__(
-        self, source: Source, key: Any, steps: Values, labels: dict[Any, Labels], given: Values
+        self,
+        source: Source,
+        key: Any,
+        steps: Values,
+        labels: dict[Any, Labels],
+        given: Values,
+        parts: int,
     ) -> None:
         self._source, self._key, self._steps, self._labels = source, key, steps, labels
-        self._given = given
+        self._given, self._parts = given, parts
         self._spacings = {each: Spacing() for each in (key, *steps)}
         self._samples: Values = {}
         # The whole keeps the levels of rows that are dropped, but a spool has no empty batches.
@@ -213,7 +235,7 @@ class _Pass:
         spooled = {key: Spooled(self._spacings[key], each) for key, each in readers.items()}
         for each in spooled.values():
             each.has_levels_in_order = self._source.has_levels_in_order
-        for batch in self._source.batches():
+        for batch in self._batches():
             values, doubled, count = self._values(batch), None, count + 1
             for key, each in spooled.items():
                 value = values[key]
@@ -230,6 +252,11 @@ class _Pass:
                 self._spacings[key].is_even &= all(each.is_even for each in inputs)
         note_cut(count, 0, time.perf_counter() - began)
         return spooled
+
+    def _batches(self) -> Iterator[Any]:
+        if self._parts == 1:
+            return self._source.batches()
+        return (part for each in self._source.batches() for part in _cut(each, self._parts))
 
     def _values(self, batch: Any, is_noted: bool = True) -> Values:
         values = self._given | {self._key: batch}
@@ -275,6 +302,11 @@ class _Pass:
         if key not in self._samples:
             self._samples[key] = first_row(value)
         return have_same_types(value, self._samples[key])
+
+
+def _cut(batch: Any, parts: int) -> Iterator[Any]:
+    step = max(-(-len(batch) // parts), 2)
+    return (batch.iloc[at : at + step] for at in range(0, max(len(batch), 1), step))
 
 
 def _batches(run: Callable[[], _Pass], key: Any) -> Iterator[Any]:

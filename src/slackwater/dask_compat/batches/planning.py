@@ -22,11 +22,12 @@ from dask.tokenize import tokenize
 from dask.utils import apply
 
 from slackwater.dask_compat.batches import steps
-from slackwater.dask_compat.batches.cutters import cutter_of, is_total, join_of, of_reduction
+from slackwater.dask_compat.batches.cutters import cutter_of, is_pivot, is_total, join_of, of_reduction
 from slackwater.dask_compat.batches.grouping import Groups
+from slackwater.dask_compat.batches.lines import ToLines
 from slackwater.dask_compat.batches.parquet import Engine
 from slackwater.dask_compat.batches.parts import PARTS, cut_output, cut_parts, in_turn, of_parts
-from slackwater.dask_compat.batches.pipeline import Cutter, Labels, Pipeline
+from slackwater.dask_compat.batches.pipeline import Cutter, Labels, Pipeline, as_table
 from slackwater.dask_compat.batches.reading import Reading, reading_of
 from slackwater.dask_compat.exchanges.indexes import users_of
 from slackwater.dask_compat.exchanges.merges import is_constant
@@ -38,7 +39,8 @@ from slackwater.dask_compat.expansion.frames import (
     layer_of,
     task_of,
 )
-from slackwater.dask_compat.marks import Marked
+from slackwater.dask_compat.lookups.planning import Indexes
+from slackwater.dask_compat.marks import Marked, same
 from slackwater.exchange.slices import frame_of
 
 Layer = dict[Hashable, Any]
@@ -73,7 +75,9 @@ class Pipelines:
         self._fused: dict[str, Pipelines] = {}
         self.renamed: dict[str, str] = {}  # partitions that may not be frames need other keys
         self._pipelines: dict[str, tuple[Pipeline, list[Any]]] = {}  # see `_pipeline`
+        self._tables: set[str] = set()  # the names of lookup tables that may be large files
         self._inside: set[str] = set()  # the names of the expressions that have no tasks
+        self._has_splits = any(map(steps.splits, exprs))
         by_name = {each._name: each for each in exprs}
         by_name |= {
             e._name: e for each in exprs for e in each.dependencies() if e._name in shuffles
@@ -98,20 +102,24 @@ class Pipelines:
 
     def _is_changed(self, expr: Any) -> bool:
         is_ours = expr._name in self._plans or expr._name in self._fused
-        return is_ours or (type(expr) is ToParquetData and expr.frame._name in self.renamed)
+        may_take = type(expr) in (ToParquetData, ToLines, Indexes)
+        return is_ours or (may_take and expr.operands[0]._name in self.renamed)
 
     def _tasks(self, expr: Any, at: Any) -> Iterator[Any]:
         key = expr._name, at
         if plan := self._plans.get(expr._name):
-            yield from self._planned(plan, expr, at)
+            *firsts, last = self._planned(plan, expr, at)
+            yield from firsts
+            yield Task(last.key, as_table, last) if expr._name in self._tables else last
         elif inner := self._fused.get(expr._name):
             members = (each for each in expr.exprs if each._name not in inner._inside)
             tasks = (t for e in members for t in inner._tasks(e, at if e.npartitions > 1 else 0))
             yield fused(tasks, key)
         elif self._is_changed(expr):
-            writer, taken = task_of(expr, at), TaskRef((self.renamed[expr.frame._name], at))
-            writer.func.engine = Engine
-            yield Task(key, writer.func, taken, *writer.args[1:])
+            user, taken = task_of(expr, at), TaskRef((self.renamed[expr.operands[0]._name], at))
+            if type(expr) is ToParquetData:
+                user.func.engine = Engine
+            yield Task(key, user.func, taken, *user.args[1:])
         else:
             yield task_of(expr, at)
 
@@ -184,7 +192,7 @@ class Pipelines:
             may_spool=last in self.renamed,
             is_written=last in self.renamed and type(self._users[last][0]) is ToParquetData,
             light=tuple((each._name, 0) for each in members if type(each) in steps.LIGHT),
-            splits=(source._name, 0) if plan.reading and any(map(steps.splits, members)) else None,
+            splits=(source._name, 0) if any(map(steps.splits, members)) else None,
         )
         return pipeline, list(map(taken_as, keys))
 
@@ -216,12 +224,19 @@ class Pipelines:
         is_joined = type(expr) is RepartitionToFewer
         if is_joined and type(expr._meta) not in (pd.DataFrame, pd.Series):
             return
-        if not (reading or is_shuffle or is_joined or _has_cutter(expr)):
+        is_given = not (reading or is_shuffle or is_joined or _has_cutter(expr))
+        if is_given and not (self._has_splits and type(expr._meta) in (pd.DataFrame, pd.Series)):
             return
         members, results = self._with_results({e._name: e for e in self._followers(expr)})
+        if is_given and not any(map(steps.splits, members[1:])):
+            return
         last = results[0]
         users = self._users[last._name]
-        may_spool = len(results) == len(users) == 1 and self._takes_spooled(users[0], last)
+        if merges := [each for each in users if type(each) is BlockwiseMerge]:
+            indexes = {each._name for each in merges[0].dependencies() if type(each) is Indexes}
+            users = [each for each in users if each._name not in indexes]
+        may_spool = len(results) == len(users) == 1
+        may_spool = may_spool and self._takes_spooled(users[0], last, is_read=bool(reading))
         is_written = may_spool and type(users[0]) is ToParquetData
         # A shuffle is always followed by a projection, which drops the outputs' numbers.
         is_alone = len(members) <= is_shuffle + (is_shuffle or is_joined or bool(reading))
@@ -230,23 +245,27 @@ class Pipelines:
         if is_joined and not is_written and _has_arrows_floats(expr._meta):
             return
         plan = _Plan(members, results, reading, self._sides_of(expr))
+        if is_given:  # it keeps its own tasks
+            plan.reading, members = partial(_given, expr._name), members[1:]
         self._plans |= dict.fromkeys((each._name for each in members), plan)
         self._inside |= {each._name for each in (*members, *plan.sides)}
         self._inside -= {each._name for each in results}
         self.sides.update([each.frame._name for each in plan.sides], [expr._name] * is_shuffle)
+        if may_spool and merges and merges[0].npartitions > last.npartitions:
+            self._tables.add(last._name)
         if may_spool:
             self.renamed[last._name] = _other_name(last._name, self._shuffles.get(expr._name, ""))
 
     def _is_only_for(self, expr: Any, user: Any) -> bool:
         return all(each._name == user._name for each in self._users[expr._name])
 
-    def _takes_spooled(self, user: Any, expr: Any) -> bool:
+    def _takes_spooled(self, user: Any, expr: Any, is_read: bool) -> bool:
         if type(user) is ToParquetData:
             return user.engine is ArrowDatasetEngine and not user.partition_on
-        if user._name in self._sinks:
+        if user._name in self._sinks or type(user) is ToLines:
             return True
         is_merged = type(user) is BlockwiseMerge and _has_cutter(user)
-        return is_merged and user.npartitions == expr.npartitions
+        return is_merged and (user.npartitions == expr.npartitions or is_read)
 
     def _sides_of(self, merge: Any) -> list[Any]:
         def is_side(side: Any) -> bool:
@@ -313,6 +332,10 @@ def _other_name(name: str, *more: str) -> str:
     return f"{name.rpartition('-')[0]}-{tokenize(name, *more, 'in batches')}"
 
 
+def _given(name: str, key: Any, at: Any) -> Any:
+    return Task(key, same, TaskRef((name, at)))
+
+
 def _is_marked(expr: Any) -> bool:
     return Marked in map(type, expr.operands)
 
@@ -331,7 +354,8 @@ def _has_cutter(expr: Any) -> bool:
     """And can be the first of a pipeline. The first step of a reduction makes too few rows."""
     if type(expr) is BlockwiseMerge:
         return join_of(expr, expr.left, expr.right) is not None
-    return not (is_total(expr) or _is_marked(expr)) and cutter_of(expr) is not None
+    may_grow = is_pivot(expr) or not (is_total(expr) or type(expr) is _expr.BlockwiseHead)
+    return may_grow and not _is_marked(expr) and cutter_of(expr) is not None
 
 
 def _tree(tree: Any) -> list[tuple[Any, list[Any]]]:

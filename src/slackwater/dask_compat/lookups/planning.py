@@ -39,7 +39,7 @@ def expressions(top: Any) -> list[Any]:
     return list(found.values())
 
 
-class _Indexes(Constant):
+class Indexes(Constant):
     """One for each partition of the table."""
 
     _parameters: ClassVar[list[str]] = ["table", "function", "arguments"]
@@ -129,7 +129,7 @@ def _with_indexes(join: Any, table: int, indexes: str) -> Layer:
 
 
 def _index_of(frame: Any, side: int, options: dict[str, Any]) -> Any:
-    return new(_Indexes, frame, merging.index_of, [merging.labels_of(side, options)])
+    return new(Indexes, frame, merging.index_of, [merging.labels_of(side, options)])
 
 
 def _labels(assign: Any) -> Any:
@@ -143,7 +143,7 @@ def _isin(isin: Any) -> Any:
     given = type(values) is _DelayedExpr and getattr(values.obj, "_obj", None)
     if isinstance(given, Sized) and len(given) < series.LEAST_VALUES:
         return isin
-    operands = [isin.frame, values, new(_Indexes, values, series.index_of_values, [])]
+    operands = [isin.frame, values, new(Indexes, values, series.index_of_values, [])]
     return changed(isin, operands, operation=series.isin)
 
 
@@ -157,7 +157,7 @@ def _map(mapped: Any) -> Any:
         mapper = new(Mapper, pd.Series(mapper), mapped._name)  # as pandas would, in each task
     elif not isinstance(mapper, Expr) or mapper.npartitions > 1:
         return mapped
-    index = new(_Indexes, mapper, series.index_of_mapper, [])
+    index = new(Indexes, mapper, series.index_of_mapper, [])
     arguments = [frame, mapper, mapped.operand("na_action"), index]
     operands = [frame, mapper, *options, index]
     return changed(mapped, operands, operation=series.map_values, _args=arguments)

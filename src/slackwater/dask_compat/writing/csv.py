@@ -32,8 +32,13 @@ def _to_csv(original: Any, /, *args: Any, **kwargs: Any) -> Any:
     computes, is_single = options.get("compute", True), options.get("single_file")
     given = {"scheduler": options.get("scheduler"), **(options.get("compute_kwargs") or {})}
     is_shared = is_single or "a" in options.get("mode", "w")
-    if not (is_shared and is_for_us(given["scheduler"] if computes else None)):
+    if not is_for_us(given["scheduler"] if computes else None):
         return original(*args, **kwargs)
+    from slackwater.dask_compat.batches.lines import for_csv
+
+    options["df"] = for_csv(options["df"])
+    if not is_shared:
+        return original(**options)
     files: dict[str, list[_Part]] = {}
     copies: dict[str, list[str]] = {}
 
@@ -50,7 +55,7 @@ def _to_csv(original: Any, /, *args: Any, **kwargs: Any) -> Any:
         )
     firsts = [parts[0][1] for parts in files.values()]
     if not all(map(_can_be_staged, firsts)):
-        return original(*args, **kwargs)
+        return original(**options)
 
     def build(token: Any) -> list[Any]:
         return [_written(token, name, parts, copies[name]) for name, parts in files.items()]
