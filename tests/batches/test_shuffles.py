@@ -37,6 +37,7 @@ EXCHANGES = {
     "index": lambda f: f.set_index("t"),
     "merge": lambda f: f.merge(dd.from_pandas(PRICES, 2), "left", on="k", broadcast=False),
     "split": lambda f: f.repartition(npartitions=3 * f.npartitions + 1),
+    "distinct": lambda f: f.drop_duplicates(["a", "k"], split_out=f.npartitions),
     "series": lambda f: f.x.repartition(npartitions=2 * f.npartitions),
 }
 

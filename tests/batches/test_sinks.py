@@ -4,13 +4,18 @@ import random
 from unittest.mock import Mock
 
 import dask.dataframe as dd
+import numpy as np
 import pandas as pd
 import pytest
+from dask.dataframe.core import _concat
 from pandas.io.formats import csvs
 
 from slackwater.dask_compat.batches import counting, lines, sizes
+from slackwater.dask_compat.batches import parts as joining
 from slackwater.dask_compat.batches.partitions import Spooled
+from slackwater.exchange import sharing
 from tests.exchange.test_differential import parts
+from tests.exchange.test_skew import describe
 
 from .programs import check, from_frames, rows, seeds
 
@@ -43,7 +48,12 @@ def test_words_are_cut_whatever_made_their_text(monkeypatch, seed):
     frame = from_frames(pick, [rows(pick, 300, start=300 * at) for at in range(2)])
     frame = frame.repartition(npartitions=1) if seed % 2 else frame
     words = frame.assign(t=frame.t.str.split()).explode("t")
-    ends = words.t if seed % 3 else words, words.t.value_counts(), words.t.count(), words.groupby("t").u.sum()
+    ends = (
+        words.t if seed % 3 else words,
+        words.t.value_counts(),
+        words.t.count(),
+        words.groupby("t").u.sum(),
+    )
     monkeypatch.setattr(dd.dask_expr._expr, "optimize_blockwise_fusion", lambda expr: expr)
     assert check(monkeypatch, pick, lambda: ends[seed // 2 % 4], 10_000)["_Exploded"]
 
@@ -78,7 +88,9 @@ def test_a_large_file_that_dask_takes_for_a_lookup_table(monkeypatch, tmp_path, 
     other = dd.from_pandas(pd.DataFrame({"a": range(0, 120, 7), "n": range(18)}), 3)
     sides = [table, other][:: -1 if seed % 4 > 1 else 1]
     how = "inner" if seed < 4 else "left" if seed % 4 > 1 else "right"
-    assert check(monkeypatch, pick, lambda: sides[0].merge(sides[1], how, on="a"), 10_000)["_Merged"]
+    assert check(monkeypatch, pick, lambda: sides[0].merge(sides[1], how, on="a"), 10_000)[
+        "_Merged"
+    ]
 
 
 @seeds(8)
@@ -102,6 +114,30 @@ def test_a_csv_file(monkeypatch, tmp_path, seed):
         cut.to_csv(file, **options)
     assert type(cut) is not type(whole)
     assert (tmp_path / "cut.csv").read_text() == whole.to_csv(**options)
+
+
+@seeds(20)
+def test_a_client_joins_parts_as_dask_does(monkeypatch, seed):
+    pick = random.Random(seed)
+    kind, frames, start = pick.choice([*KINDS, "known", "objects"]), [], 0
+    for count in pick.choices([0, 1, 2, 30, 30], k=4):
+        frames.append(rows(pick, count, kind, start))
+        frames[-1]["a"] *= pick.choice([1] * 9 + [1.0])
+        start += count * (seed % 2)
+    change = pick.choice(
+        [
+            lambda f: f,
+            lambda f: f.x,
+            lambda f: f.set_index("x"),
+            lambda f: f.set_index(["k", "t"]),
+            lambda f: pd.DataFrame(np.ascontiguousarray(f[["u", "v"]]), f.index, copy=False),
+        ]
+    )
+    frames = list(map(change, frames))
+    monkeypatch.setattr(joining, "LEAST_FREED", 0)
+    got, wanted = joining.concatenated(frames.copy()), _concat(frames)
+    assert describe(got) == describe(wanted)
+    assert got.ndim == 1 or sharing.by_rows(got) == sharing.by_rows(wanted)
 
 
 def test_pandas_formats_as_many_cells_together_as_we_think():

@@ -53,8 +53,14 @@ class Gathering:
 
 
 def _joined(task: Task, parts: dict[Hashable, Any]) -> Any:
-    """Fills an array as Dask does. Its pages take no memory until they are written."""
-    arrays = imported("dask.array.core")
+    """Fills an array or a frame as Dask does. Its pages take no memory until they are written."""
+    arrays, frames = imported("dask.array.core"), imported("dask.dataframe.core")
+    if frames and task.func is frames._concat and len(task.args) == 1:
+        from slackwater.dask_compat.batches.parts import concatenated
+
+        listed = task.args[0](parts)
+        parts.clear()
+        return concatenated(listed)
     if not (arrays and task.func is arrays.finalize):
         return task(parts)
     nested = task.args[0](parts)

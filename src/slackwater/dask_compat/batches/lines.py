@@ -6,7 +6,6 @@ from dataclasses import dataclass
 from typing import Any, ClassVar
 
 import pandas as pd
-from dask.dataframe.dask_expr import new_collection
 from dask.dataframe.dask_expr._expr import Blockwise
 
 from slackwater.dask_compat.batches import sizes
@@ -30,7 +29,8 @@ class ToLines(Blockwise):
 
 def for_csv(frame: Any) -> Any:
     is_pandas = type(frame._meta) in (pd.DataFrame, pd.Series)
-    return new_collection(ToLines(frame.expr)) if is_pandas else frame
+    kind: Any = ToLines
+    return type(frame)(kind(frame.expr)) if is_pandas else frame
 
 
 @dataclass(slots=True)

@@ -334,19 +334,16 @@ class Spooled(Partition):
     def _joined(self, batches: Iterable[Any], rows: int, spacing: Spacing) -> Any:
         """Only one column is ever there twice, and none of NumPy's or Arrow's."""
         sample, like = self.sample, index_of(self.sample)
-        table = _Table(_as_frame(sample), self.groups, self.in_rows, rows)
+        table = Table(as_frame(sample), self.groups, self.in_rows, rows)
         labels = None if spacing.is_range else _Labels(self, rows)
         for batch in batches:
-            table.add(_as_frame(batch))
+            table.add(as_frame(batch))
             if labels:
                 labels.add(index_of(batch))
         index = spacing.with_freq(labels.index()) if labels else spacing.as_range(like.name)
         if isinstance(sample, pd.Index):
             return index
-        whole = table.frame().set_axis(index)
-        if sample.ndim == 1:
-            return whole.iloc[:, 0].__finalize__(sample)  # which gives it its name
-        return whole.set_axis(sample.columns, axis=1).__finalize__(sample)
+        return table.like(sample, index)
 
 
 @dataclass(slots=True)
@@ -358,13 +355,13 @@ def _with_codes(like: Any, codes: Any) -> Any:
     return pd.MultiIndex(like.levels, codes, names=like.names, verify_integrity=False)
 
 
-def _as_frame(value: Any) -> Any:
+def as_frame(value: Any) -> Any:
     if isinstance(value, pd.Index):
         return pd.DataFrame(index=pd.RangeIndex(len(value)))
     return value.to_frame(0) if value.ndim == 1 else value
 
 
-class _Table:
+class Table:
     """Columns that are filled batch by batch."""
 
     def __init__(self, like: Any, groups: sharing.Groups, in_rows: set[int], rows: int) -> None:
@@ -390,6 +387,12 @@ class _Table:
             self._blocks.put(place, end_to_end(self._pieces.pop(place)))
         return pd.DataFrame(index=range(self._filled)) if self._is_blank else self._blocks.frame()
 
+    def like(self, sample: Any, index: Any) -> Any:
+        """A frame with the sample's columns, or a series with its name."""
+        whole = self.frame().set_axis(index)
+        whole = whole.iloc[:, 0] if sample.ndim == 1 else whole.set_axis(sample.columns, axis=1)
+        return whole.__finalize__(sample)
+
 
 class _Labels:
     """Joined as columns, since `append` would look through objects for another type."""
@@ -398,7 +401,7 @@ class _Labels:
         self._like, self._is_in_order = index_of(spooled.sample), spooled.has_levels_in_order
         self._runs: list[tuple[Any, list[Any]]] = []  # a MultiIndex, and the codes in its levels
         is_flat = not isinstance(self._like, pd.MultiIndex)
-        self._table = _Table(labels_in(self._like), [], set(), rows) if is_flat else None
+        self._table = Table(labels_in(self._like), [], set(), rows) if is_flat else None
 
     def add(self, index: Any) -> None:
         if self._table:

@@ -9,6 +9,7 @@ from typing import Any
 import pandas as pd
 from dask.dataframe.core import _concat
 
+from slackwater.config.limits import MIB
 from slackwater.dask_compat.batches import sizes
 from slackwater.dask_compat.batches.partitions import (
     AgainError,
@@ -16,6 +17,9 @@ from slackwater.dask_compat.batches.partitions import (
     Source,
     Spacing,
     Spooled,
+    Table,
+    as_frame,
+    detached,
     first_row,
     have_same_types,
     numbered,
@@ -28,6 +32,7 @@ from slackwater.task.worker import let_go_of_inputs, note_cut
 
 PARTS = "parts"  # the key of a pipeline's input that is several partitions
 MOST_WITNESSES = 256
+LEAST_FREED = 4 * MIB  # in the mean part, since each costs a millisecond or two
 
 
 def cut_output(task: Any, values: dict[Any, Any]) -> Any:
@@ -87,6 +92,31 @@ def of_parts(function: Callable[[list[Any]], Any], parts: Any) -> Any:
 def cut_parts(task: Any, values: dict[Any, Any]) -> Any:
     """The cutter of a task that only concatenates."""
     return values[PARTS] if type(values[PARTS]) is Spooled else NotImplemented
+
+
+def has_arrows_floats(meta: Any) -> bool:
+    """Those are added chunk by chunk, and a concatenation's chunks are its parts."""
+    dtypes = meta.dtypes if meta.ndim == 2 else [meta.dtype]
+    return any(isinstance(each, pd.ArrowDtype) and each.kind == "f" for each in dtypes)
+
+
+def concatenated(parts: list[Any]) -> Any:
+    """As Dask's `_concat`. If they are large and alike, it frees each part as that is copied."""
+    are_pandas = {*map(type, parts)} in ({pd.DataFrame}, {pd.Series})
+    if not are_pandas or sum(map(sizes.bytes_of, parts)) < LEAST_FREED * (len(parts) + 16):
+        return _concat(parts)
+    like = _concat([each.iloc[:2] for each in parts])
+    columns = [each.iloc[:0].reset_index(drop=True) for each in (like, *filter(len, parts))]
+    if has_arrows_floats(like) or not all(have_same_types(columns[0], e) for e in columns):
+        return _concat(parts)
+    index = detached(_concat([pd.DataFrame(index=each.index) for each in parts]).index)
+    form, like = as_frame(like), like.iloc[:0].copy()
+    table = Table(form, sharing.groups_of(form), sharing.by_rows(form), len(index))
+    del columns, form
+    while parts:
+        if len(part := parts.pop(0)):
+            table.add(as_frame(part))
+    return table.like(like, index)
 
 
 def _joined(parts: tuple[Any, ...], copies: int) -> Any:

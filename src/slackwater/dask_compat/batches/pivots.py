@@ -52,7 +52,7 @@ class Pivot:
 
 
 class _Pivoted(Source):
-    """pandas adds in one way if its rows are in the cells' order and none is NaN, or else another."""
+    """pandas adds in one way if its rows are in the cells' order with no NaN, or else another."""
 
     def __init__(self, task: Any, added: list[Any], groups: sharing.Groups) -> None:
         self._task, self._added, self._groups = task, added, groups

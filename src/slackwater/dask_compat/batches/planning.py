@@ -22,11 +22,24 @@ from dask.tokenize import tokenize
 from dask.utils import apply
 
 from slackwater.dask_compat.batches import steps
-from slackwater.dask_compat.batches.cutters import cutter_of, is_pivot, is_total, join_of, of_reduction
-from slackwater.dask_compat.batches.grouping import Groups
+from slackwater.dask_compat.batches.cutters import (
+    cutter_of,
+    is_pivot,
+    is_total,
+    join_of,
+    of_reduction,
+)
+from slackwater.dask_compat.batches.grouping import Distinct, Groups
 from slackwater.dask_compat.batches.lines import ToLines
 from slackwater.dask_compat.batches.parquet import Engine
-from slackwater.dask_compat.batches.parts import PARTS, cut_output, cut_parts, in_turn, of_parts
+from slackwater.dask_compat.batches.parts import (
+    PARTS,
+    cut_output,
+    cut_parts,
+    has_arrows_floats,
+    in_turn,
+    of_parts,
+)
 from slackwater.dask_compat.batches.pipeline import Cutter, Labels, Pipeline, as_table
 from slackwater.dask_compat.batches.reading import Reading, reading_of
 from slackwater.dask_compat.exchanges.indexes import users_of
@@ -77,7 +90,7 @@ class Pipelines:
         self._pipelines: dict[str, tuple[Pipeline, list[Any]]] = {}  # see `_pipeline`
         self._tables: set[str] = set()  # the names of lookup tables that may be large files
         self._inside: set[str] = set()  # the names of the expressions that have no tasks
-        self._has_splits = any(map(steps.splits, exprs))
+        self._are_split = _split_ones(exprs)
         by_name = {each._name: each for each in exprs}
         by_name |= {
             e._name: e for each in exprs for e in each.dependencies() if e._name in shuffles
@@ -225,7 +238,7 @@ class Pipelines:
         if is_joined and type(expr._meta) not in (pd.DataFrame, pd.Series):
             return
         is_given = not (reading or is_shuffle or is_joined or _has_cutter(expr))
-        if is_given and not (self._has_splits and type(expr._meta) in (pd.DataFrame, pd.Series)):
+        if is_given and expr._name not in self._are_split:
             return
         members, results = self._with_results({e._name: e for e in self._followers(expr)})
         if is_given and not any(map(steps.splits, members[1:])):
@@ -242,7 +255,7 @@ class Pipelines:
         is_alone = len(members) <= is_shuffle + (is_shuffle or is_joined or bool(reading))
         if is_alone and not (may_spool and reading and not is_written):
             return
-        if is_joined and not is_written and _has_arrows_floats(expr._meta):
+        if is_joined and not is_written and has_arrows_floats(expr._meta):
             return
         plan = _Plan(members, results, reading, self._sides_of(expr))
         if is_given:  # it keeps its own tasks
@@ -297,7 +310,8 @@ class Pipelines:
             if (latest := taken.pop()) is None:
                 continue
             labels = steps.labels_of(expr)
-            if labels is not None or (not is_total(expr) and cutter_of(expr)):
+            cutter = cutter_of(expr) if labels is None else None
+            if labels is not None or (cutter and (type(cutter) is Distinct or not is_total(expr))):
                 if isinstance(expr, _expr.Filter):
                     latest = f"where {getattr(expr.predicate, '_name', expr._name)}"
                 elif labels not in (Labels.KEPT, Labels.HASHED) or isinstance(expr, steps.FILTERS):
@@ -312,8 +326,9 @@ class Pipelines:
     def _with_results(self, found: dict[str, Any]) -> tuple[list[Any], list[Any]]:
         """The most steps of which only the last, or only totals, are used elsewhere."""
         members = list(found.values())
-        totals = [each for each in members if is_total(each)]
-        others = (self._users[e._name] for e in members if not is_total(e))
+        inner = {e._name for each in members[1:] for e in each.dependencies()}
+        totals = [each for each in members if is_total(each) and each._name not in inner]
+        others = (self._users[e._name] for e in members if e._name in inner or not is_total(e))
         if len(totals) > 1 and all(e and all(u._name in found for u in e) for e in others):
             taken = (e for each in members[1:] for e in each.dependencies() if e._name not in found)
             if not any(each._name in found for constant in taken for each in constant.walk()):
@@ -330,6 +345,16 @@ class Pipelines:
 def _other_name(name: str, *more: str) -> str:
     """Of the same group in reports."""
     return f"{name.rpartition('-')[0]}-{tokenize(name, *more, 'in batches')}"
+
+
+def _split_ones(exprs: list[Any]) -> set[str]:
+    """The names of those whose text, after steps that work row by row, is made into lists."""
+    found, waiting = set(), list(filter(steps.splits, exprs))
+    while waiting:
+        inputs = [each for each in waiting.pop().dependencies() if each._name not in found]
+        found.update(each._name for each in inputs)
+        waiting += (each for each in inputs if steps.labels_of(each) is not None)
+    return found
 
 
 def _given(name: str, key: Any, at: Any) -> Any:
@@ -384,9 +409,3 @@ def _copies(expr: Any) -> int:
 def _parts(concatenation: Any, at: int) -> list[Any]:
     start, stop = concatenation._partitions_boundaries[at : at + 2]
     return [(concatenation.frame._name, each) for each in range(start, stop)]
-
-
-def _has_arrows_floats(meta: Any) -> bool:
-    """Those are added chunk by chunk, and a concatenation's chunks are its parts."""
-    dtypes = meta.dtypes if meta.ndim == 2 else [meta.dtype]
-    return any(isinstance(each, pd.ArrowDtype) and each.kind == "f" for each in dtypes)
