@@ -72,8 +72,8 @@ The guess failed because spans as wide as a row joined 3,072 streams into 25, wh
 CPU time alone is a poor sign. Adding up 2 MiB takes 100 µs, and a tick's own cost is a third of that. So
 little work only starts a trial of single pages, and a task fails only if those show no streams. Sweeps
 that use a few bytes of each page look like streams, so their number is bounded too. A polars `group_by` of 1,000
-keys over 480 MB seems to sweep once for each key, at 3 to 20% of a core. It [neither ends nor fails
-soon](bugs/paged-task-crawls-and-does-not-fail.md).
+keys over 480 MB seems to sweep once for each key, at 3 to 20% of a core. Only its thousands of streams
+[tell it from passes in order](bugs/paged-task-crawls-and-does-not-fail.md).
 
 ## Another worker first
 

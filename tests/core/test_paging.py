@@ -118,9 +118,6 @@ def test_a_hundred_sweeps_go_on_only_if_it_computes_for_a_twentieth_of_them(work
     assert bool(node.take(Erred)) == fails
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/paged-task-crawls-and-does-not-fail.md"
-)
 def test_a_task_that_crawls_through_many_sweeps_fails_within_two_minutes():
     node = Pages()
     node.run(1), node.outgrows()

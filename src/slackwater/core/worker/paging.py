@@ -33,6 +33,8 @@ STEADY_SECONDS = 15.0  # for which its streams, once known, are taken to stay th
 LEAST_COARSE_WORK, LEAST_FINE_WORK = 60e-6, 15e-6
 MOST_IDLE_SWEEPS = 20
 MOST_SLOW_SWEEPS, MOST_SLOWDOWN = 100, 10
+# One that has shown this many streams uses little of what it sweeps, and is given less time.
+MANY_STREAMS, CRAWLING_SLOWDOWN, CRAWLING_SECONDS = 64, 7, 100.0
 THRASHING_SECONDS = 20.0  # with faults of either size. It then fails, once that is half of its time
 
 _THRASHES = "it uses that memory in no order, and did next to nothing but wait for the disk"
@@ -130,6 +132,7 @@ class Paging:
         assert pager is not None
         last, pager.latest = pager.latest, paged
         pager.most_on_disk = max(pager.most_on_disk, paged.on_disk)
+        pager.most_streams = max(pager.most_streams, paged.streams)
         if paged.error:
             return (
                 _OBSTACLES.get(paged.error) or f"paging failed ({errno.errorcode.get(paged.error)})"
@@ -158,6 +161,8 @@ class Paging:
         wasted = max(pager.thrashed, now - pager.useful_at if sweeps >= MOST_IDLE_SWEEPS else 0)
         if is_alone and paged.read > MOST_SLOW_SWEEPS * pager.size:
             wasted = max(wasted, now - pager.began - MOST_SLOWDOWN * paged.worked)
+        if is_alone and _crawls(pager, now - pager.began):
+            wasted = now - pager.began
         return wasted >= max(THRASHING_SECONDS, (now - slot.started) / 2)
 
     def _judge(self, slot: Process, pager: Pager, last: Paged, paged: Paged) -> None:
@@ -186,6 +191,13 @@ class Paging:
         if span != window.span:
             pager.window = replace(window, granule=PAGE if span else COARSE, span=span)
             self._slots.tell(slot, pager.window)
+
+
+def _crawls(pager: Pager, seconds: float) -> bool:
+    """Picking a few bytes from each page takes as much CPU as a sum, and so passes for work."""
+    is_slow = seconds > max(CRAWLING_SECONDS, CRAWLING_SLOWDOWN * pager.latest.worked)
+    has_swept = pager.latest.read > MOST_IDLE_SWEEPS * pager.size
+    return is_slow and has_swept and pager.most_streams >= MANY_STREAMS
 
 
 def _span(window: int, last: Paged, paged: Paged) -> int:

@@ -16,6 +16,7 @@ class Pager:
     began: float
     latest: Paged = field(default_factory=Paged)
     most_on_disk: int = 0
+    most_streams: int = 0
     judged: Paged = field(default_factory=Paged)  # `latest`, as its present trial began
     judged_at: float = field(init=False)
     useful: Paged = field(default_factory=Paged)  # `latest`, when it last used what it had read
