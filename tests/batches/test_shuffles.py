@@ -6,9 +6,11 @@ from unittest.mock import Mock
 import dask
 import dask.dataframe as dd
 import numpy as np
+import pandas as pd
 import pytest
 
 from slackwater.dask_compat.batches import shuffles, sizes
+from slackwater.dask_compat.batches import steps as batch_steps
 from slackwater.exchange import blocks, steps, stored
 from slackwater.exchange.declaring import Meeting
 from slackwater.exchange.pieces import from_sections, runs_of_pieces
@@ -61,6 +63,22 @@ def test_a_large_file_feeds_an_exchange(monkeypatch, tmp_path, seed):
     monkeypatch.setattr(dd.dask_expr._expr, "optimize_blockwise_fusion", lambda expr: expr)
     check(monkeypatch, pick, lambda: EXCHANGES[name](frame), 10_000, hops=1 + seed % 5 % 2)
     assert divided.called or not is_plain
+
+
+def test_divisions_that_are_out_of_order_are_searched_for_whole_partitions(monkeypatch, tmp_path):
+    for at in range(4):
+        table = rows(pick := random.Random(at), 300)
+        codes = np.where(table.a < 20, -1, table.a % 3)
+        table["x"] = pd.Categorical.from_codes(codes, ["one", "other", "third"], ordered=True)
+        table.to_parquet(tmp_path / f"{at}.parquet")
+    divisions = pd.Series(
+        pd.Categorical(["one", "third", "third", None, None], dtype=table.x.dtype)
+    )
+    frame = dd.read_parquet(tmp_path)
+    outputs = dd.dask_expr._shuffle._SetPartitionsPreSetIndex(frame.x.expr, divisions)
+    assert batch_steps.labels_of(outputs) is None
+    monkeypatch.setattr(dd.dask_expr._expr, "optimize_blockwise_fusion", lambda expr: expr)
+    check(monkeypatch, pick, lambda: frame.set_index("x"), 10_000)
 
 
 @pytest.mark.parametrize("name", ["shuffle", "sort", "stages", "split"])

@@ -52,7 +52,7 @@ class Labels(IntEnum):
     KEPT = 0
     NUMBERED = 1  # from 0
     REPLACED = 2  # by columns
-    HASHED = 3  # and kept. So are the columns in its second argument, of which none may be objects
+    KEYED = 3  # and kept. It finds each row's output from keys, none of which may be objects
 
 
 @dataclass(slots=True, eq=False)
@@ -271,6 +271,8 @@ class _Pass:
                 raise
             except Exception:  # pandas may refuse a batch, if it has only nulls, but not the whole
                 raise _UnlikeError(key) from None
+            if self._labels[key] is Labels.KEYED and _has_object_keys(task, values):
+                raise _UnlikeError(key)
             if is_noted and len(batch):
                 self._note(key, values[key], batch)
         return values
@@ -280,8 +282,6 @@ class _Pass:
         self._counts[key] += len(value)
         if self._labels[key] is Labels.NUMBERED:
             value.index = pd.RangeIndex(start, start + len(value))
-        if self._labels[key] is Labels.HASHED and _hashes_objects(self._steps[key], value):
-            raise _UnlikeError(key)
         index = index_of(value)
         if len(index) > 1 and not is_spaced(index):
             self._may_be_ranges.discard(key)
@@ -317,7 +317,7 @@ def _as_written(run: Callable[[], _Pass], key: Any, rows: Any) -> Spooled:
     """With no pass of its own, and so with no word on its index or blocks, which no file has."""
     spooled = Spooled(Spacing(), partial(_batches, run, key))
     spooled.sample, spooled.counts = first_row(next(_batches(run, key))), rows.counts
-    spooled.spacing.is_even = False
+    spooled.size, spooled.spacing.is_even = rows.size, False
     note_cut(len(rows.counts), 0, 0.0)
     return spooled
 
@@ -329,9 +329,11 @@ def _is_steady(rows: Spooled) -> bool:
     return bool(rows.sample.index.dtype != object) and not rows.spacing.has_freq
 
 
-def _hashes_objects(task: Any, frame: Any) -> bool:
+def _has_object_keys(task: Any, values: Values) -> bool:
     """Equal ones, such as 1 and 1.0, get the hash of the first. A tuple makes them all text."""
-    keys = task.args[1]
+    ((source,), keys) = task.dependencies, task.args[1]
+    if (frame := values[source]).ndim == 1:
+        return object in (frame.dtype, frame.index.dtype)
     chosen = frame.columns.isin(keys() if isinstance(keys, Task) else keys)
     return object in [frame.index.dtype, *frame.dtypes[chosen]]
 

@@ -274,7 +274,7 @@ class Pipelines:
 
     def _takes_spooled(self, user: Any, expr: Any, is_read: bool) -> bool:
         if type(user) is ToParquetData:
-            return user.engine is ArrowDatasetEngine and not user.partition_on
+            return user.engine is ArrowDatasetEngine
         if user._name in self._sinks or type(user) is ToLines:
             return True
         is_merged = type(user) is BlockwiseMerge and _has_cutter(user)
@@ -314,7 +314,7 @@ class Pipelines:
             if labels is not None or (cutter and (type(cutter) is Distinct or not is_total(expr))):
                 if isinstance(expr, _expr.Filter):
                     latest = f"where {getattr(expr.predicate, '_name', expr._name)}"
-                elif labels not in (Labels.KEPT, Labels.HASHED) or isinstance(expr, steps.FILTERS):
+                elif labels not in (Labels.KEPT, Labels.KEYED) or isinstance(expr, steps.FILTERS):
                     latest = expr._name
                 rows[expr._name] = latest
                 waiting += self._users[expr._name]

@@ -50,7 +50,9 @@ def labels_of(expr: Any) -> Labels | None:
         has_objects = object in list(labels_in(expr._meta.index).dtypes)
         return Labels.REPLACED if is_usual and not has_objects else None
     if kind is _shuffle.AssignPartitioningIndex:
-        return Labels.HASHED if type(expr.partitioning_index) is list else None
+        return Labels.KEYED if type(expr.partitioning_index) is list else None
+    if kind is _shuffle._SetPartitionsPreSetIndex:
+        return Labels.KEYED if _are_searched_by_row(expr.frame._meta, expr.new_divisions) else None
     return Labels.KEPT if _is_by_row(expr) else None
 
 
@@ -70,8 +72,6 @@ def _is_by_row(expr: Any) -> bool:
     kind: Any = type(expr)
     if kind is _expr.Index:
         return True
-    if kind is _shuffle._SetPartitionsPreSetIndex:
-        return type(expr.frame._meta) is pd.Series
     if {*_BY_ROW, *_SOMETIMES}.isdisjoint(kind.__mro__):
         return False
     if not isinstance(expr._meta, pd.DataFrame | pd.Series):
@@ -96,6 +96,17 @@ def _is_by_row(expr: Any) -> bool:
     if isinstance(expr, _expr.Binop) and not _is_as_numexpr_does_it(expr):
         return False
     return isinstance(expr, _BY_ROW) and _are_plain(expr.operands)
+
+
+def _are_searched_by_row(keys: Any, divisions: Any) -> bool:
+    """NumPy begins each search where the last one ended, which shows unless all is in order."""
+    if not (type(keys) is type(divisions) is pd.Series) or divisions.hasnans:
+        return False
+    for dtype in (keys.dtype, divisions.dtype):
+        is_plain = dtype.kind in "biumM" or (dtype.kind == "f" and isinstance(dtype, np.dtype))
+        if not (is_plain or isinstance(dtype, pd.StringDtype)):
+            return False
+    return bool(divisions.is_monotonic_increasing)
 
 
 def _are_plain(operands: Any) -> bool:
