@@ -10,7 +10,7 @@ import pytest
 from dask.dataframe.core import _concat
 from pandas.io.formats import csvs
 
-from slackwater.dask_compat.batches import counting, lines, sizes
+from slackwater.dask_compat.batches import counting, lines, parquet, sizes
 from slackwater.dask_compat.batches import parts as joining
 from slackwater.dask_compat.batches.partitions import Spooled
 from slackwater.exchange import sharing
@@ -114,6 +114,30 @@ def test_a_csv_file(monkeypatch, tmp_path, seed):
         cut.to_csv(file, **options)
     assert type(cut) is not type(whole)
     assert (tmp_path / "cut.csv").read_text() == whole.to_csv(**options)
+
+
+@pytest.mark.usefixtures("unfused")
+@seeds(6)
+def test_a_file_is_written_to_folders(monkeypatch, tmp_path, seed):
+    pick, names = random.Random(seed), ["ours", "dask's"]
+    frame = one_file(
+        tmp_path, pick, pick.choice(["Int32", "str", "bool", "known"][: seed + 1]), 300
+    )
+    frame = frame.assign(x=frame.x.where(frame.a < 9)) if seed % 2 else frame
+    frame = frame[frame.a > 2] if seed % 3 else frame.sort_values(["a", "u"])
+    columns = [["k"], ["x"], ["k", "t"], ["x", "k"]][seed % 4]
+    options = {"write_index": pick.random() < 0.5, "write_metadata_file": True, "compute": False}
+    monkeypatch.setattr(parquet, "by_groups", dealt := Mock(wraps=parquet.by_groups))
+
+    def build():
+        return frame.to_parquet(tmp_path / names.pop(), partition_on=columns, **options)
+
+    def written(folder):
+        return {e.relative_to(folder): e.read_bytes() for e in folder.rglob("*") if e.is_file()}
+
+    check(monkeypatch, pick, build, 10_000)
+    assert dealt.called or seed >= 6
+    assert written(tmp_path / "ours") == written(tmp_path / "dask's")
 
 
 @seeds(20)

@@ -17,7 +17,7 @@ from slackwater.dask_compat.batches.spool import Spool
 from slackwater.exchange import sharing
 from slackwater.exchange.keys import Part, Words, is_arrow_text, text_of
 from slackwater.exchange.rows import Numbers, offsets_of
-from slackwater.exchange.slices import CannotSliceError
+from slackwater.exchange.slices import CannotSliceError, runs_within
 
 WORKING_BYTES = 40  # that pandas takes for each row and key, to sort or to group
 
@@ -95,6 +95,27 @@ def dealt(keys: Iterator[tuple[Any, Any]], count: int) -> Buckets:
         Words(np.zeros(len(own), np.int64)).mix_into(hashes)  # which mixes the last key's too
         numbers = np.arange(start, start := start + len(own))
         buckets.add(frame, numbers, ((hashes >> np.uint64(32)) % np.uint64(count)).astype(np.intp))
+    return buckets
+
+
+def by_groups(rows: Spooled, columns: list[Any]) -> Buckets:
+    """Each has all the rows of some groups, which follow each other in pandas' order."""
+    like = rows.sample
+    if not len(rows) or like.index.nlevels > 1 or not {*columns} <= {*like.columns}:
+        raise CannotSliceError
+    if any(each.name in ("object", "category") for each in like[columns].dtypes):
+        raise CannotSliceError  # a category with no rows is a group too
+    found = pd.concat(each.groupby(columns, dropna=False).size() for each in rows.batches())
+    counts = found.groupby(level=list(range(len(columns))), dropna=False).sum()
+    most = max(int(sizes.bucket_bytes() * len(rows) / rows.size), 1)
+    runs = np.diff([*runs_within(counts.to_numpy(), most)]).ravel()
+    chosen, buckets = np.arange(len(runs)).repeat(runs), Buckets()
+    for batch in rows.batches():
+        groups = batch.groupby(columns, dropna=False)
+        if (places := counts.index.get_indexer(groups.size().index)).min() < 0:
+            raise CannotSliceError
+        own = chosen[places][groups.ngroup().to_numpy()]
+        buckets.add(batch, np.zeros(len(batch), np.int8), own)
     return buckets
 
 

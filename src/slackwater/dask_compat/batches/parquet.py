@@ -6,6 +6,7 @@ import copy
 import sys
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -21,6 +22,7 @@ from fsspec.implementations.local import LocalFileSystem
 
 from slackwater.config.limits import MIB
 from slackwater.dask_compat.batches import sizes
+from slackwater.dask_compat.batches.buckets import by_groups
 from slackwater.dask_compat.batches.partitions import AgainError, File, Handed, Spooled
 from slackwater.dask_compat.batches.pipeline import taken
 from slackwater.dask_compat.reading.parquet import LISTED, open_each, read_each
@@ -311,8 +313,12 @@ class Engine(arrow.ArrowDatasetEngine):
         write: Any = super().write_partition
         if type(df := taken(df)) is not Spooled:
             return write(df, path, fs, filename, partition_on, return_metadata, **options)
-        if partition_on or options.get("schema") is None or not df.is_on_disk:
-            return write(df.whole(), path, fs, filename, partition_on, return_metadata, **options)
+        write = partial(write, path=path, fs=fs, filename=filename, partition_on=partition_on)
+        write = partial(write, return_metadata=return_metadata, **options)
+        if options.get("schema") is None or not df.is_on_disk:
+            return write(df.whole())
+        if partition_on:
+            return _write_folders(write, df, partition_on)
         schema, levels, is_head, notes, _ = (
             options.pop(name, None)
             for name in ("schema", "index_cols", "head", "custom_metadata", "fmd")
@@ -338,3 +344,15 @@ class Engine(arrow.ArrowDatasetEngine):
         footers[0].set_file_path(filename)
         described = {"meta": footers[0]} | ({"schema": schema_written} if is_head else {})
         return [described] if return_metadata else []
+
+
+def _write_folders(write: Any, rows: Spooled, columns: list[Any]) -> Any:
+    """Dask's own function writes a few of them at a time, in the order in which it would."""
+    try:
+        buckets = by_groups(rows, columns)
+    except CannotSliceError:
+        return write(rows.whole())
+    first, *others = (write(frame) for frame, _ in buckets)
+    for (described,) in filter(None, others):
+        arrow._append_row_groups(first[0]["meta"], described["meta"])
+    return first
