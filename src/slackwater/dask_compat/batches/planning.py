@@ -349,7 +349,7 @@ def _other_name(name: str, *more: str) -> str:
 
 def _split_ones(exprs: list[Any]) -> set[str]:
     """The names of those whose text, after steps that work row by row, is made into lists."""
-    found, waiting = set(), list(filter(steps.splits, exprs))
+    found, waiting = set[str](), list(filter(steps.splits, exprs))
     while waiting:
         inputs = [each for each in waiting.pop().dependencies() if each._name not in found]
         found.update(each._name for each in inputs)
