@@ -21,6 +21,8 @@ graph.moulds.LONGEST_PLAIN=0 dask_compat.reading.planning.MOST_HASHED=1
 dask_compat.lookups.series.LEAST_VALUES=1 exchange.matching.LEAST_ROWS=0 exchange.index.FEW_KEYS=2
 dask_compat.lookups.sifting.LEAST_UNSIFTED=1 dask_compat.lookups.sifting.LEAST_RATIO=1
 exchange.encodings.LEAST_ROWS=1 exchange.encodings.LEAST_IN_A_PIECE=0
+exchange.grouping.LEAST_ROWS=1 exchange.grouping.LEAST_GROUPS=1
+dask_compat.exchanges.files.LEAST_APART=0 dask_compat.batches.shuffles.LEAST_LARGE=0
 """
 
 
