@@ -43,6 +43,7 @@ dask.array.utils.assert_eq = dask.dataframe.utils.assert_eq = _assert_eq
 
 
 def pytest_collection_modifyitems(items):
+    items[:] = [each for each in items if not each.get_closest_marker("network")]
     if seed := os.environ.get("SAMPLE"):
         shuffled = random.Random(seed).sample(items, len(items))
         items[:] = {(each.path, each.originalname): each for each in shuffled}.values()
