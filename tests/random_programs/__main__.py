@@ -31,6 +31,8 @@ def parse():
     parser.add_argument("--size", default="small", choices=["small", "wide", "large"])
     parser.add_argument("--cap", help="each worker's; by default, another for every 25 programs")
     parser.add_argument("--s3", help="the URL of a server of your own, with a bucket 'bucket'")
+    parser.add_argument("--address", help="a scheduler of your own, in place of local clusters")
+    parser.add_argument("--cached", action="store_true", help="cache all, then edit, and run again")
     parser.add_argument("--set", nargs="*", default=[], help="constants, as MODULE.NAME=VALUE")
     parser.add_argument("--lowered", action="store_true", help="force every shortcut on small data")
     parser.add_argument("--tied", action="store_true", help="run all tasks in a plugin's process")
@@ -59,6 +61,8 @@ class Search:
         if self.options.s3:
             storage = {"key": "dummy", "secret": "dummy", "endpoint_url": self.options.s3}
             place = programs.Place(f"s3://bucket/{name}", storage)
+        if self.options.cached and function is programs.write:
+            function = programs.write_with_edits
         return self.machine.submit(function, *arguments, place), place
 
     def finish(self, future, place, is_quiet=False):
@@ -67,7 +71,7 @@ class Search:
         lines, seconds = [each.line for each in wanted], {e.line: e.seconds for e in wanted}
         signal.alarm(self.options.timeout)
         try:
-            for got, fault in running.faults(wanted, place):
+            for got, fault in running.faults(wanted, place, self.options.cached):
                 is_slow = got.seconds > 8 + 10 * seconds[got.line]
                 if not is_quiet and (self.options.verbose or is_slow):
                     print(f"{got.seconds:.2f} s, against {seconds[got.line]:.2f}: {got.line[:300]}")
@@ -76,7 +80,7 @@ class Search:
                 if fault and self.options.all:
                     print(f"{got.line[:300]}\n    {fault[:300]!r}")
                 elif fault:
-                    return lines[: lines.index(got.line) + 1], fault
+                    return lines[: len(lines) - lines[::-1].index(got.line)], fault
             return lines, None
         finally:
             signal.alarm(0)
@@ -122,7 +126,9 @@ def main():
                 pick = random.Random(name)
                 cap = options.cap or pick.choice(["448MiB", "512MiB", "768MiB", "2GiB"])
                 shape = {"n_workers": pick.randint(1, 2), "threads_per_worker": pick.randint(1, 2)}
-                client = clients.enter_context(Client(memory_limit=cap, **shape))
+                shape |= {"store": f"{folder}/store"} if options.cached else {}
+                given = {} if options.address else {"memory_limit": cap, **shape}
+                client = clients.enter_context(Client(options.address, **given))
                 if options.tied:
                     client.register_plugin(functions.Tied())
                 if options.set:

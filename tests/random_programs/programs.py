@@ -30,6 +30,9 @@ KINDS = {
     "arrays": arrays.write,
     "xarray": arrays.write_xarray,
 }
+_EDITS = {"True": "False", "False": "True", "sum": "max", "mean": "min", "left": "inner"}
+_EDITS |= {"inner": "left", "k": "j", " + ": " - ", " - ": " + ", " > ": " < ", "first": "last"}
+_EDITABLE = re.compile(r"\b(\d{1,2}|" + "|".join(map(re.escape, _EDITS)) + r")\b")
 PRELUDE = """
 import dask, dask.array as da, dask.dataframe as dd, numpy as np, pandas as pd, xarray as xr
 from tests.random_programs.odd_inputs import write_csv, write_json, write_parquet
@@ -131,6 +134,21 @@ def write(kind, seed, size, place):
     writer = Writer(f"{kind} {seed} {size}", size, place)
     with _one_machine(), settings():
         KINDS[kind](writer)
+    return writer.outcomes
+
+
+def write_with_edits(kind, seed, size, place):
+    """It is followed by three copies, in each of which one step has another number or word."""
+    writer = Writer(f"{kind} {seed} {size}", size, place)
+    with _one_machine(), settings():
+        KINDS[kind](writer)
+        lines = [each.line for each in writer.outcomes if not each.line.startswith("write_")]
+        spots = [(at, each) for at, line in enumerate(lines) for each in _EDITABLE.finditer(line)]
+        for at, spot in writer.sample(spots, min(len(spots), 3)):
+            new = str(int(spot[0]) + 1) if spot[0].isdigit() else _EDITS[spot[0]]
+            edited = lines[at][: spot.start()] + new + lines[at][spot.end() :]
+            for line in (*lines[:at], edited, *lines[at + 1 :]):
+                writer.add(line.replace("OUT + '/", f"OUT + '/{at}-{spot.start()}"))
     return writer.outcomes
 
 

@@ -6,6 +6,9 @@ import multiprocessing
 import re
 import sys
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import nullcontext
+
+import dask
 
 from tests.random_programs import programs
 from tests.random_programs.comparing import difference
@@ -41,10 +44,10 @@ def change(constants, assign=setattr):
         assign(sys.modules[module], name, ast.literal_eval(value))
 
 
-def faults(wanted, place):
+def faults(wanted, place, is_cached=False):
     """Yields each outcome on the cluster, with what is wrong with it or None."""
     interpreter = programs.Interpreter(place, "got")
-    with programs.settings():
+    with programs.settings(), dask.annotate(cache=True) if is_cached else nullcontext():
         for right in wanted:
             if right.line.startswith("write_"):
                 continue
