@@ -3,7 +3,9 @@
 import random
 
 import dask
+import dask.array as da
 import dask.dataframe as dd
+import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -57,3 +59,18 @@ def test_many_files_through_arrows_file_system(tmp_path, client):
     with dask.config.set(scheduler=client):
         got = dask.compute(*dd.read_parquet(str(tmp_path), filesystem="arrow").to_delayed())
     assert sorted(each.n.tolist() for each in got) == [[at, 1] for at in range(20)]
+
+
+@pytest.mark.parametrize("kind", [np.float32, np.dtype("f4"), "f4"])
+def test_a_large_chunk_is_cast_to_any_form_of_type(kind):
+    assert da.ones(10**7, chunks=-1).astype(kind).dtype == "f4"
+
+
+@pytest.mark.filterwarnings("ignore:\\s*You did not provide metadata")
+@pytest.mark.parametrize("count", [1, 3])
+def test_a_series_is_mapped_through_a_lazy_one_with_no_meta(count, client):
+    keys, mapper = pd.Series([3, 1, 4, 1, 5, 9], name="k"), pd.Series(range(0, 20, 2))
+    frame = dd.from_pandas(keys.to_frame().assign(unused=0), 3)
+    with dask.config.set(scheduler=client):
+        got = frame.k.map(dd.from_pandas(mapper, count)).compute()
+    assert got.tolist() == [6, 2, 8, 2, 10, 18]

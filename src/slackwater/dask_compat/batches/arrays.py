@@ -70,7 +70,8 @@ def _noting(remake: Any, original: Any, /, *args: Any, **kwargs: Any) -> Any:
 
 def _as_it_is(value: Any) -> Any:
     """Its user may assign to it later. Dask's own arrays are copied without their values."""
-    return value.copy() if hasattr(value, "shape") and hasattr(value, "copy") else value
+    is_array = hasattr(value, "shape") and hasattr(value, "copy") and not isinstance(value, type)
+    return value.copy() if is_array else value
 
 
 def _read(original: Any, *args: Any, **kwargs: Any) -> Remake | None:

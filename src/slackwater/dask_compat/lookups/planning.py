@@ -160,7 +160,8 @@ def _map(mapped: Any) -> Any:
     index = new(Indexes, mapper, series.index_of_mapper, [])
     arguments = [frame, mapper, mapped.operand("na_action"), index]
     operands = [frame, mapper, *options, index]
-    return changed(mapped, operands, operation=series.map_values, _args=arguments)
+    own = {"operation": series.map_values, "_args": arguments, "_meta": mapped._meta}
+    return changed(mapped, operands, **own)
 
 
 def _is_wide_series(expr: Any) -> bool:
