@@ -50,12 +50,6 @@ class Node:
         return self._worker.health.room
 
     @property
-    def fullness(self) -> float:
-        """The share of its memory and disk together that is taken or promised."""
-        worker = self._worker
-        return (worker.stored + worker.asked_bytes) / (worker.capacity or worker.memory_limit)
-
-    @property
     def asked(self) -> int:
         """Bytes of copies that it has been asked for, and has yet to fetch."""
         return self._worker.asked_bytes

@@ -35,8 +35,6 @@ from slackwater.core.replicas.tuning import (
     UNREAD_BLOCKS_ROOM,
 )
 
-TAKES_COPIES, KEEPS_COPIES = 0.7, 0.8  # of a node's own capacity
-
 
 def _in_several_domains(result: Result, without: Node | None = None) -> bool:
     first = None
@@ -139,9 +137,7 @@ class Safeguard(Policy):
                 continue
             if not (_stake(result, view) or node.needs(result)):
                 yield Drop(result, node, "its checkpoint is over, and space is running short")
-            elif result.block and (
-                _room_for(result, view) + freed < 0 or node.fullness > KEEPS_COPIES
-            ):
+            elif result.block and _room_for(result, view) + freed < 0:
                 freed += result.size
                 reason = "it is a block, and space is running short"
                 can_wait = view.has_store and not (result.stored or node.disk_full)
@@ -215,11 +211,7 @@ class Safeguard(Policy):
         """The emptiest, in two domains at least."""
         found = deque[Node]()
         for node in _roomy(view, below=inf):
-            if (
-                node.disk_full
-                or node.fullness > TAKES_COPIES
-                or node.asked >= _copies_ahead(node, view)
-            ):
+            if node.disk_full or node.asked >= _copies_ahead(node, view):
                 continue
             if len(found) < MOST_NODES or node.domain != found[0].domain:
                 found.append(node)

@@ -122,10 +122,8 @@ class Capacity:
         refusers.add(worker.name)
         others = (w for w in candidates(self._cluster, task) if w.name not in refusers)
         able = (w for w in others if w.worth_waiting_for and w.memory_limit >= worker.memory_limit)
-        if untried := list(islice(able, max(MOST_REFUSERS - len(refusers), 0))):
-            free = {each.name: max(each.capacity - each.stored, 0) for each in untried}
-            least = max(free.values()) // 2
-            self._cluster.steered[task.key] = [name for name, room in free.items() if room >= least]
+        if untried := [w.name for w in islice(able, max(MOST_REFUSERS - len(refusers), 0))]:
+            self._cluster.steered[task.key] = untried
         return bool(untried) or not is_overdue
 
     def tick(self) -> None:
