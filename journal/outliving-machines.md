@@ -135,6 +135,9 @@ exchange give way. That alone, without remaking, took 84 and 90 s on the second 
 
 With disks of 2.5 times one shuffle, that night still does not end. Keeping second copies up to 68% or 90% did not help. The two
 shuffles alone fill 78% of the seven older machines, and the second opens only when all its blocks exist at one moment.
+Tasks also run on nearly full workers, and are refused only once their results are made. Steering those to the roomiest, and keeping
+second copies off workers past 60 to 80% of their own capacity, ended one of nine runs. That is the reverted commit "Try keeping second
+copies and refused tasks off the fullest workers". With random lives of 20 to 120 s, the same night ends in 53 to 83 s without it.
 
 ## Disks that slow down late
 
