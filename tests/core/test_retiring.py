@@ -7,7 +7,7 @@ from slackwater.core.replicas.tuning import ORDER_SECONDS
 from slackwater.core.scheduler.base.events import Closed, DiskState, Tick, WorkerSpoke
 from slackwater.protocol import workers
 from slackwater.protocol.base import TASK_TICKET, basis_of
-from slackwater.protocol.clients import Options, Want
+from slackwater.protocol.clients import Options, Release, Want
 
 
 def test_a_restarted_scheduler_tells_a_drained_worker_from_a_lost_one():
@@ -219,11 +219,6 @@ def test_a_task_on_the_last_worker_to_be_stopped_can_scatter():
     assert outside.answer(waiting) is None
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/last-worker-waits-for-anothers-task.md",
-)
 def test_the_last_worker_to_be_stopped_runs_anothers_task_that_its_own_waits_for():
     desk, parent = _stopped_with_a_waiting_parent()
     inside = desk.client(2, ticket=TASK_TICKET + 1)
@@ -231,3 +226,21 @@ def test_the_last_worker_to_be_stopped_runs_anothers_task_that_its_own_waits_for
     inside.change(Want, [published := desk.client(3).submit()])
     desk.wait(1)
     assert published in [each.key for each in desk.heard("a", workers.Run)]
+
+
+@pytest.mark.parametrize("options", [None, Options(once=True)])
+def test_it_runs_what_that_task_is_made_from_and_no_other_of_that_clients(options):
+    desk, parent = _stopped_with_a_waiting_parent()
+    inside, other = desk.client(2, ticket=TASK_TICKET + 1), desk.client(3)
+    unwanted, source = other.submit(), other.submit(options=options)
+    inside.change(Want, [published := other.submit([source])])
+    child = inside.submit([published], options=Options(depth=1, parent=parent))
+    inside.change(Release, [published])
+    for key in source, published:
+        desk.wait(1)
+        assert desk.heard("a", workers.Run)[-1].key == key
+        basis = basis_of(each.checksum for each in desk.cluster.tasks[key].deps)
+        desk.handle(WorkerSpoke("a", [workers.Done(key, key % 9 + 1, 1, 1, basis, 0.1, b"x")]))
+    desk.wait(1)
+    sent = [each.key for each in desk.heard("a", workers.Run)]
+    assert sent[-1] == child and unwanted not in sent
