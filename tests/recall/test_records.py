@@ -145,7 +145,7 @@ def test_a_scripts_records_go_with_it_and_are_no_one_elses(desk, monkeypatch):
     assert desk.bob.ask("recall", step=look([name("a")], script, 2)).error
     recorded = submit(first, "a", script=script, run=1)
     strangers = submit(desk.bob, "b", script=script, run=1)
-    monkeypatch.setattr(heritage, "MOST_COST", 1)
+    monkeypatch.setattr(heritage, "MOST_RECORDED", 1)
     one_too_many = submit(first, "c", script=script, run=1)
     for client, key in (first, recorded), (desk.bob, strangers), (first, one_too_many):
         finish(desk, key, b"x")

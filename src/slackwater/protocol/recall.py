@@ -14,6 +14,7 @@ from slackwater.protocol.clients import Count, Key
 # covers its inputs too.
 NAME = struct.Struct("<16sqq")
 FORM_BYTES = 16
+MOST_RECORDED = 2_000_000  # tasks of a script, past which no further job is kept for its next run
 # In a Submit, each task's name and then the `basis_of` the keys of the tasks that it takes.
 NAMED = struct.Struct(f"<{NAME.size}sq")
 # For each name that is looked for: a key or 0, that task's basis, and a `Finding`.

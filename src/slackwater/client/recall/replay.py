@@ -19,7 +19,7 @@ from slackwater.client.recall.modules import Modules, digest_of
 from slackwater.client.recall.values import look_at
 from slackwater.client.session.state import Session
 from slackwater.dask_compat.diverting import divert
-from slackwater.protocol.recall import Notes
+from slackwater.protocol.recall import MOST_RECORDED, Notes
 from slackwater.protocol.scripts import CHANGES_VARIABLE, REPLAY_VARIABLE
 from slackwater.system.changes import REMOVED, Changes, log_change
 from slackwater.system.portable import after_fork
@@ -32,6 +32,7 @@ class Replay:
         self.script, self.runner, self.run = script, runner, run
         self.lock = threading.RLock()
         self.is_looking = run > 1
+        self.named = 0  # tasks
         self.repeats = Counter[bytes]()  # of the names that it has looked for
         self.changes = Changes()
         self.reported = 0  # the end of the latest removal that the scheduler has been told of
@@ -101,6 +102,11 @@ def _begin() -> Replay | None:
 
 
 current = _begin()
+
+
+def records(steps: int) -> bool:
+    """Whether this is such a script, and a graph of so many steps is worth naming."""
+    return current is not None and current.named < MOST_RECORDED and steps < 4 * MOST_RECORDED
 
 
 def note_set_up(value: Any) -> None:

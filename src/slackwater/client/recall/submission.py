@@ -34,7 +34,9 @@ from slackwater.protocol.clients import Submit, TaskSpec, Want
 from slackwater.protocol.kits import read_kit
 from slackwater.protocol.recall import FOUND, NAMED, OUTCOMES, Finding
 from slackwater.protocol.scripts import Undone
+from slackwater.serialization import class_data
 from slackwater.serialization.class_news import Bulletin
+from slackwater.system.collector import collector_paused
 
 SURVEY_SECONDS = 5.0  # for which a script goes by one look at its modules and others' uploads
 _FREED = Finding.FREED, Finding.FETCHED
@@ -82,7 +84,8 @@ class Submission:
         run, named = self._replay, map(self._named, batches)
         self._report_removals()
         if self._is_cached or (run and run.is_looking):
-            named = iter(self._without_known(list(named), kept))  # type: ignore[assignment]
+            with collector_paused():
+                named = iter(self._without_known(list(named), kept))  # type: ignore[assignment]
         return map(partial(self._hold_inputs, run), named) if run and run.unheld else named
 
     def sign(self, submit: Submit, batch: Batch) -> None:
@@ -106,6 +109,7 @@ class Submission:
         with self._replay.lock if self._replay else nullcontext():
             self.namer.name_all(batch)
             if self._replay:
+                self._replay.named += len(batch.tasks)
                 self._note_files(self._replay, batch)
                 self._refuse_later_files(self._replay)
         batch.names = self._names(batch.tasks)
@@ -308,10 +312,13 @@ class Submission:
         if run and unheld:
             run.unheld.update(unheld)
             holds.end(unheld)
+        if class_data.sendings:
+            self._note_classes(tasks, [known[key] for key in needed & known.keys()])
+
+    def _note_classes(self, tasks: list[TaskSpec], taken: list[int]) -> None:
+        """The earlier results may hold the script's classes, as the new ones would have."""
         self._bulletin.news_for([key for task in tasks for key in task.deps])
-        earlier = [
-            TaskSpec(key, "", 0, [], b"") for key in sorted(known[e] for e in needed & known.keys())
-        ]
+        earlier = [TaskSpec(key, "", 0, [], b"") for key in sorted(taken)]
         for _, together in itertools.groupby(earlier, lambda each: session_of(each.key)):
             self._bulletin.note_keys(list(together))
 

@@ -11,9 +11,8 @@ from slackwater.core.scheduler.engine import Engine
 from slackwater.core.state.records import RUNNING, Result, Session, Task
 from slackwater.protocol.base import Cause, session_of
 from slackwater.protocol.clients import Submit
-from slackwater.protocol.recall import Finding
+from slackwater.protocol.recall import MOST_RECORDED, Finding
 
-MOST_COST = 2_000_000  # of a script's record, past which no further job is added to it
 MOST_SAVED, LEAST_SAVED = 256 * MIB, 64 * KIB  # of what one fetches, in all and each
 # For which a task that was running when its script was lost may go on, before the next run begins.
 GRACE_SECONDS, ONCE_SECONDS = 10.0, 3_600.0
@@ -74,7 +73,7 @@ class Heritage:
         if not self.is_own(submit.script, session):
             return False
         record, job = self._named.records.get(submit.script), session.jobs.get(submit.job)
-        has_room = record is None or record.cost < MOST_COST
+        has_room = record is None or record.cost < MOST_RECORDED
         if record and job and job.declared:
             has_room = job in record.jobs
         return has_room and self._engine.quota.has_slack(session.principal, 0)

@@ -1,0 +1,100 @@
+"""Tasks have one name only if they would give one value, however they are keyed and encoded."""
+
+import itertools
+import random
+from operator import add, mul, sub
+
+import dask
+import dask.array as da
+import numpy as np
+import pytest
+from dask.core import flatten
+from dask.task_spec import Task, TaskRef
+
+from slackwater.client.recall.files import FileNotes, Files
+from slackwater.client.recall.modules import Modules
+from slackwater.client.recall.names import Namer
+from slackwater.graph import compile_graph
+from slackwater.graph.batch import NOTE_VALUE
+
+MODULES = Modules({})
+VALUES = [
+    *(0, 1, 1.0, True, -0.0, 0.0, None, "1", b"1", "a" * 300, "a" * 301, (1,), [1], {1}, ((1,),)),
+    *({"a": 1}, {"a": (1,)}, {"a": [1]}, {"b": 1}, {1: "a"}, [[1]], ["1"], slice(1), slice(1, 2)),
+    *(np.zeros(2), np.zeros((2, 1)), np.zeros(2, "i8"), np.zeros(9_000), np.zeros(9_001)),
+    *("0" * 32, "1" * 32, f"x-{'0' * 32}", np.int64(1), len, str, int),
+]
+
+
+def names_of(graph, keys):
+    namer, start = Namer(MODULES, Files(None, True), 0), itertools.count(1, 1 << 20)
+    token, outputs = NOTE_VALUE.set(namer.note), {}
+    try:
+        for batch in compile_graph(graph, keys, lambda _: next(start)).batches():
+            namer.name_all(batch)
+            outputs |= batch.outputs
+    finally:
+        NOTE_VALUE.reset(token)
+    return [namer.names[outputs[key]].packed() for key in keys]
+
+
+def describe(*arguments, **named):
+    return repr((arguments, named))
+
+
+def test_each_argument_has_a_name_of_its_own_in_any_order_and_under_any_key():
+    def names(order, label):
+        graph = {f"{label}-{at}": Task(f"{label}-{at}", describe, VALUES[at]) for at in order}
+        return dict(zip(order, names_of(graph, list(graph)), strict=True))
+
+    forwards = names(range(len(VALUES)), "one")
+    alone = {at: names([at], "alone")[at] for at in forwards}
+    assert len(set(alone.values())) == len(VALUES)
+    assert forwards == alone == names(range(len(VALUES))[::-1], "other")
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_random_graphs_that_share_a_name_share_a_value(seed):
+    rng, values = random.Random(seed), {}
+    for _ in range(150):
+        graph = {}
+        for key in map(str, range(rng.randint(1, 4))):
+            choices = [1, 2, *map(TaskRef, graph)]
+            given = [rng.choice(choices) for _ in range(rng.randint(0, 2))]
+            named = {"x": given.pop()} if given and rng.random() < 0.3 else {}
+            graph[key] = Task(key, describe, *given, **named)
+        for name, value in zip(names_of(graph, [*graph]), dask.get(graph, [*graph]), strict=True):
+            assert values.setdefault(name, value) == value
+    assert len(values) < 300  # so many were met again
+
+
+def test_fused_and_folded_blocks_that_share_a_name_share_a_value():
+    rng, values, count = random.Random(0), {}, 0
+    for _ in range(40):
+        arrays = [da.arange(start, start + 40, chunks=2) for start in (0, 7)]
+        for _ in range(rng.randint(1, 3)):
+            arrays.append(rng.choice([add, sub, mul])(*rng.choices(arrays, k=2)))
+        expr = dask.base.collections_to_expr(arrays[-1]).optimize()
+        keys, blocks = list(flatten(expr.__dask_keys__())), arrays[-1].compute(scheduler="sync")
+        for name, block in zip(names_of(expr, keys), blocks.reshape(-1, 2).tolist(), strict=True):
+            assert values.setdefault(name, block) == block
+            count += 1
+    assert len(values) < count
+
+
+def test_a_file_keeps_its_first_version_only_if_a_task_may_have_made_it_or_added_to_it(tmp_path):
+    paths = {each: tmp_path / each for each in ("same", "made", "grown", "removed", "rewritten")}
+    for name in paths.keys() - {"made"}:
+        paths[name].write_text("first")
+    first = FileNotes(b"", 0.0)
+    before = {name: first.version(str(path), False) for name, path in paths.items()}
+    paths["made"].write_text("new")
+    paths["grown"].write_text("first and more")
+    paths["removed"].unlink()
+    paths["rewritten"].write_text("other and more")
+    second = FileNotes(first.take_new(), 0.0)
+    changed = [
+        name for name, path in paths.items() if second.version(str(path), False) != before[name]
+    ]
+    assert changed == ["rewritten"]
+    assert second.doubted == {str(paths[each]) for each in ("made", "grown", "removed")}
