@@ -1,6 +1,15 @@
 # Build an image with Slackwater and your libraries, put its name below, then:
-#   openssl rand -hex 32 | kubectl create secret generic slackwater --from-file=token=/dev/stdin
+#   export SLACKWATER_TOKEN=$(openssl rand -hex 32)
+#   printenv SLACKWATER_TOKEN | kubectl create secret generic slackwater --from-file=token=/dev/stdin
+#   slackwater token workers | kubectl create secret generic slackwater-workers --from-file=token=/dev/stdin
 #   kubectl apply -f deploy/kubernetes.yaml
+# docs/guides/kubernetes.md says how to scale it, and how to add a standby.
+apiVersion: v1
+kind: ConfigMap
+metadata: { name: slackwater }
+data:
+  SLACKWATER_ADDRESS: tcp://slackwater:8786
+---
 apiVersion: v1
 kind: Service
 metadata: { name: slackwater }
@@ -28,26 +37,19 @@ spec:
   replicas: 1
   selector: { matchLabels: { app: slackwater-scheduler } }
   template:
-    metadata: { labels: { app: slackwater-scheduler } }
+    metadata: { labels: { app: slackwater-scheduler, role: slackwater-scheduler } }
     spec:
       containers:
         - name: scheduler
           image: your-image
-          command: [slackwater, scheduler, --host=0.0.0.0, --contact-address=slackwater-direct, --dashboard-port=8787, --state-dir=/state/slackwater]
+          command: [slackwater, scheduler, --host=0.0.0.0, --contact-address=slackwater-direct, --dashboard-port=8787, --health-port=8788, --state-dir=/state/slackwater]
+          envFrom: [{ configMapRef: { name: slackwater-standby, optional: true } }]
           env:
             - { name: SLACKWATER_TOKEN, valueFrom: { secretKeyRef: { name: slackwater, key: token } } }
-          readinessProbe:
-            httpGet: { path: /health, port: 8787, scheme: HTTPS }
-            timeoutSeconds: 5
-          # It listens only once it has read its state folder, which may take minutes.
-          startupProbe:
-            httpGet: { path: /health, port: 8787, scheme: HTTPS }
-            timeoutSeconds: 5
-            failureThreshold: 180
-          livenessProbe:
-            httpGet: { path: /health, port: 8787, scheme: HTTPS }
-            timeoutSeconds: 10
-            failureThreshold: 12
+          # It answers only once it has read its state folder, which may take minutes.
+          startupProbe: { httpGet: { path: /health, port: 8788 }, timeoutSeconds: 5, failureThreshold: 180 }
+          livenessProbe: { httpGet: { path: /health, port: 8788 }, timeoutSeconds: 10, failureThreshold: 12 }
+          readinessProbe: { httpGet: { path: /ready, port: 8788 }, timeoutSeconds: 5 }
           resources:
             requests: { cpu: "2", memory: 8Gi }
           volumeMounts: [{ name: state, mountPath: /state }]
@@ -74,14 +76,26 @@ spec:
           topologyKey: kubernetes.io/hostname
           whenUnsatisfiable: ScheduleAnyway
           labelSelector: { matchLabels: { app: slackwater-worker } }
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector: { matchLabels: { app: slackwater-worker } }
       containers:
         - name: worker
           image: your-image
-          command: [slackwater, worker, "tcp://slackwater:8786", --slots=4, --resources=scripts=0, --spill-dir=/spill, --spill-limit=90GiB]
+          command: [slackwater, worker, --health-port=8788, --slots=4, --resources=scripts=0, --spill-dir=/spill, --spill-limit=90GiB]
+          envFrom:
+            - configMapRef: { name: slackwater }
+            - configMapRef: { name: slackwater-standby, optional: true }
           env:
-            - { name: SLACKWATER_TOKEN, valueFrom: { secretKeyRef: { name: slackwater, key: token } } }
+            - { name: SLACKWATER_TOKEN, valueFrom: { secretKeyRef: { name: slackwater-workers, key: token } } }
             - { name: SLACKWATER_HOST, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
             - { name: SLACKWATER_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+            - { name: SLACKWATER_ZONE, valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } } }
+          startupProbe: { httpGet: { path: /health, port: 8788 }, timeoutSeconds: 5, failureThreshold: 60 }
+          # One that has hung can't drain, so it is not given the pod's grace.
+          livenessProbe: { httpGet: { path: /health, port: 8788 }, timeoutSeconds: 10, failureThreshold: 30, terminationGracePeriodSeconds: 60 }
+          readinessProbe: { httpGet: { path: /ready, port: 8788 }, timeoutSeconds: 5 }
           resources:
             requests: { cpu: "4", memory: 16Gi }
             limits: { memory: 16Gi } # the worker reads its cap from this
@@ -100,7 +114,9 @@ spec:
   replicas: 2 # so that one takes new scripts while the other is replaced
   selector: { matchLabels: { app: slackwater-scripts } }
   template:
-    metadata: { labels: { app: slackwater-scripts } }
+    metadata:
+      labels: { app: slackwater-scripts }
+      annotations: { cluster-autoscaler.kubernetes.io/safe-to-evict: "false" }
     spec:
       terminationGracePeriodSeconds: 43200 # allow for your longest script
       topologySpreadConstraints:
@@ -108,14 +124,26 @@ spec:
           topologyKey: kubernetes.io/hostname
           whenUnsatisfiable: ScheduleAnyway
           labelSelector: { matchLabels: { app: slackwater-scripts } }
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector: { matchLabels: { app: slackwater-scripts } }
       containers:
         - name: worker
           image: your-image
-          command: [slackwater, worker, "tcp://slackwater:8786", --slots=1, --spill-dir=/spill, --spill-limit=90GiB]
+          command: [slackwater, worker, --health-port=8788, --slots=1, --spill-dir=/spill, --spill-limit=90GiB]
+          envFrom:
+            - configMapRef: { name: slackwater }
+            - configMapRef: { name: slackwater-standby, optional: true }
           env:
-            - { name: SLACKWATER_TOKEN, valueFrom: { secretKeyRef: { name: slackwater, key: token } } }
+            - { name: SLACKWATER_TOKEN, valueFrom: { secretKeyRef: { name: slackwater-workers, key: token } } }
             - { name: SLACKWATER_HOST, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
             - { name: SLACKWATER_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+            - { name: SLACKWATER_ZONE, valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } } }
+          startupProbe: { httpGet: { path: /health, port: 8788 }, timeoutSeconds: 5, failureThreshold: 60 }
+          # One that has hung can't drain, so it is not given the pod's grace.
+          livenessProbe: { httpGet: { path: /health, port: 8788 }, timeoutSeconds: 10, failureThreshold: 30, terminationGracePeriodSeconds: 60 }
+          readinessProbe: { httpGet: { path: /ready, port: 8788 }, timeoutSeconds: 5 }
           resources:
             requests: { cpu: "2", memory: 16Gi }
             limits: { memory: 16Gi }

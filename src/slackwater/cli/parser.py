@@ -77,12 +77,16 @@ def build_parser() -> Parser:
         added.add_argument("--json", action="store_true", help="print JSON")
         return added
 
-    _add_settings(server("scheduler", "servers", "run the scheduler"), SchedulerSettings)
+    scheduler = server("scheduler", "servers", "run the scheduler")
+    _add_settings(scheduler, SchedulerSettings)
 
     worker = server("worker", "servers", "run one worker")
     worker.add_argument("address", nargs="?", help=ADDRESS_HELP)
     worker.add_argument("--temporary-folder", action="store_true", help=argparse.SUPPRESS)
     _add_settings(worker, WorkerSettings)
+    for probed in (scheduler, worker):
+        meaning = "answer /health and /ready on this port, in plain HTTP"
+        probed.add_argument("--health-port", type=port, default=0, metavar="N", help=meaning)
 
     nodes = server("nodes", "groups", "run many workers here, and restart those that die")
     nodes.add_argument("address", nargs="?", help=ADDRESS_HELP)
@@ -189,6 +193,13 @@ def build_parser() -> Parser:
 
     commands.add_parser("demo", help="run a nightly job on a local cluster, and check it")
     return parser
+
+
+def port(text: str) -> int:
+    """argparse's message has this function's name."""
+    if not 0 <= (number := int(text)) <= 65535:
+        raise ValueError(text)
+    return number
 
 
 def _add_submit(submit: Parser) -> None:

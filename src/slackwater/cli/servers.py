@@ -67,7 +67,7 @@ def scheduler(options: argparse.Namespace) -> None:
 
         try:
             contact = contact_of(settings.contact_address, name, settings.port or 1)
-            run_scheduler(settings, token, ready, contact, publish)
+            run_scheduler(settings, token, ready, contact, publish, options.health_port)
         except Deposed as reason:
             # A new program in the same process, since the collector never frees task records.
             logging.getLogger(__name__).warning("starting again as a standby: %s", reason)
@@ -105,7 +105,7 @@ def worker(options: argparse.Namespace) -> None:
 
             settings = replace(settings, spill_dir=str(stack.enter_context(scratch_folder())))
         try:
-            if run_worker(address, settings, token, note_losses, folder_lasts):
+            if run_worker(address, settings, token, note_losses, folder_lasts, options.health_port):
                 raise SystemExit(RESULTS_LEFT)
         except NoScheduler as error:
             if not options.outcome_file:

@@ -20,6 +20,7 @@ from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.core.state.native import use_huge_pages
 from slackwater.core.state.stored import Row
 from slackwater.net.listener import bind
+from slackwater.runtime.health import answering_probes
 from slackwater.runtime.scheduler.failover.standby import Standby
 from slackwater.runtime.scheduler.failover.standing import begin_alone
 from slackwater.runtime.scheduler.main import Scheduler, now
@@ -37,6 +38,7 @@ def run_scheduler(
     ready: Callable[[int, int], None],
     address: str,
     publish: Callable[[int, str], None],
+    health_port: int = 0,
 ) -> None:
     """`ready` gets the two ports once it serves. `address` is for other schedulers.
 
@@ -51,7 +53,25 @@ def run_scheduler(
     def build(rows: Iterable[Row]) -> SchedulerMachine:
         return SchedulerMachine(settings, now(), rows, policies, TimeLimit(), standby=True)
 
+    standby: Standby | None = None  # while it is one
+    is_serving = False
+
+    def serving(port: int, dashboard_port: int) -> None:
+        nonlocal is_serving
+        is_serving = True
+        ready(port, dashboard_port)
+
+    def obstacle() -> str:
+        if is_serving or (standby and standby.has_caught_up):
+            return ""
+        return "catching up, or waiting for a leader" if standby else "starting"
+
     async def main(journal: Journal) -> None:
+        async with answering_probes(settings.host, health_port, obstacle):
+            await serve(journal)
+
+    async def serve(journal: Journal) -> None:
+        nonlocal standby
         loop = asyncio.get_running_loop()
         stopped: asyncio.Future[None] = loop.create_future()
         stop_on_error(stopped)
@@ -63,7 +83,7 @@ def run_scheduler(
             begin_alone(settings, journal)
             machine = build(journal.load())
             return await Scheduler(settings, token, journal, machine, stopped).run(
-                ready, porter, publish
+                serving, porter, publish
             )
         _check_ports(settings)
         standby = Standby(settings, address, token, journal, build, now)
@@ -71,10 +91,10 @@ def run_scheduler(
         await asyncio.wait([winning, stopped], return_when=asyncio.FIRST_COMPLETED)
         if not winning.done():
             return stopped.result()
-        machine, leading = winning.result()
+        (machine, leading), standby = winning.result(), None
         with contextlib.closing(leading):
             await Scheduler(settings, token, journal, machine, stopped, leading).run(
-                ready, porter, publish
+                serving, porter, publish
             )
 
     with contextlib.closing(_open_journal(settings)) as journal:

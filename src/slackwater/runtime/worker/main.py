@@ -43,6 +43,7 @@ from slackwater.protocol.tasks import Erred, Run
 from slackwater.protocol.tokens import Keyring, Tokens
 from slackwater.protocol.truces import Farewell
 from slackwater.runtime import StartError
+from slackwater.runtime.health import answering_probes
 from slackwater.runtime.serving import cannot_listen, end, listen_or_refuse, stop_on_error
 from slackwater.runtime.worker.arena import Arena
 from slackwater.runtime.worker.board import SharedBoard
@@ -81,7 +82,12 @@ OnLosses = Callable[[list[PluginState]], None]
 
 
 def run_worker(
-    address: str, settings: WorkerSettings, token: str, on_losses: OnLosses, folder_lasts: bool
+    address: str,
+    settings: WorkerSettings,
+    token: str,
+    on_losses: OnLosses,
+    folder_lasts: bool,
+    health_port: int = 0,
 ) -> int:
     """Returns how many results and tasks it left. `on_losses` hears of its last teardowns."""
     least = MIN_MEMORY_LIMIT + (min(settings.slots, MOST_FRESH) - 1) * FRESH_PROCESS
@@ -92,7 +98,9 @@ def run_worker(
         )
 
     async def main() -> int:
-        await (worker := Worker(address, settings, token, on_losses)).run()
+        worker = Worker(address, settings, token, on_losses)
+        async with answering_probes(settings.host, health_port, worker.obstacle):
+            await worker.run()
         if worker.in_folder and not folder_lasts:
             text = "%d results go with the temporary spill folder: give --spill-dir to keep them"
             log.error(text, worker.in_folder)
@@ -214,6 +222,12 @@ class Worker:
                 self.left = max(self.left, 1)
             self._depositing.close()
             await self._close_slots()
+
+    def obstacle(self) -> str:
+        """Why it takes no work. A pause for memory is part of its work."""
+        if self._machine.health.draining:
+            return "stopping"
+        return "" if self._channel and self._has_served else "waiting for the scheduler"
 
     async def _serve_peer(self, channel: Channel, purpose: links.Purpose) -> None:
         if purpose is links.Purpose.PACKAGE and not channel.ticket:

@@ -167,6 +167,12 @@ class Standby:
                     self._say(f"waiting for etcd: {error}")
                 await asyncio.sleep(BEAT_SECONDS)
 
+    @property
+    def has_caught_up(self) -> bool:
+        """Its disk has a copy of the leader's folder, which it is following."""
+        is_following = self._to_leader is not None and not self._to_leader.closed
+        return is_following and self._machine is not None and bool(self._stored)
+
     def _leader_may_resume(self, vacant_since: float) -> bool:
         """One that is dead or frozen has been silent for longer than this when its lease ends."""
         if (link := self._to_leader) is None or link.closed:
