@@ -1,12 +1,16 @@
 """Tasks have one name only if they would give one value, however they are keyed and encoded."""
 
 import itertools
+import os
 import random
+from functools import partial
 from operator import add, mul, sub
+from pathlib import Path
 
 import dask
 import dask.array as da
 import numpy as np
+import pandas as pd
 import pytest
 from dask.core import flatten
 from dask.task_spec import Task, TaskRef
@@ -26,8 +30,8 @@ VALUES = [
 ]
 
 
-def names_of(graph, keys):
-    namer, start = Namer(MODULES, Files(None, True), 0), itertools.count(1, 1 << 20)
+def names_of(graph, keys, modules=MODULES):
+    namer, start = Namer(modules, Files(None, True), 0), itertools.count(1, 1 << 20)
     token, outputs = NOTE_VALUE.set(namer.note), {}
     try:
         for batch in compile_graph(graph, keys, lambda _: next(start)).batches():
@@ -80,6 +84,31 @@ def test_fused_and_folded_blocks_that_share_a_name_share_a_value():
             assert values.setdefault(name, block) == block
             count += 1
     assert len(values) < count
+
+
+@pytest.mark.parametrize(
+    "given",
+    [
+        *(str, os.fsencode, Path, np.str_, os.path.basename, os.path.dirname),
+        lambda path: "~/" + os.path.basename(path),
+        lambda path: path[:-1] + "?",
+        lambda path: np.array([path]),
+        lambda path: [np.array([path] * 1_000)],
+        lambda path: pd.DataFrame({"path": [path]}, dtype="string[pyarrow]"),
+        lambda path: pd.Series([path], dtype=object),
+        lambda path: partial(os.listdir, os.path.dirname(path)),
+        lambda path: lambda: path,
+    ],
+)
+def test_a_changed_file_changes_the_name_in_whatever_form_it_is_given(given, tmp_path, monkeypatch):
+    (path := tmp_path / "day").write_text("old")
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("HOME", str(tmp_path))
+    graph, modules = {"x": Task("x", describe, given(str(path)))}, Modules({})
+    before = names_of(graph, ["x"], modules)
+    assert names_of(graph, ["x"], modules) == before
+    path.write_text("newer")
+    assert names_of(graph, ["x"], modules) != before
 
 
 def test_a_file_keeps_its_first_version_only_if_a_task_may_have_made_it_or_added_to_it(tmp_path):

@@ -79,7 +79,7 @@ class SettingUp(Operations):
         writes.changes_shared_state()
         arguments = (function, _takes_worker(function) and "dask_worker" not in kwargs, *args)
         if type(function) is not Remote:
-            replay.note_set_up((arguments, kwargs))
+            replay.note_run(self.session, (arguments, kwargs))
         name = f"{funcname(function)}-{unique_token()}"
         futures: dict[str, Future[Any]] = {}
         for index, address in enumerate(self._addresses(workers)):

@@ -122,9 +122,9 @@ class Files:
             if each.stamp is None:
                 each.stamp = self._local(each)
             stamps += [each.stamp] if each.stamp else []
-        if system is None:
+        if system is None and not any(each.writes for each in parts):
             for each in parts if self._opens_folders else ():
-                stamps += filter(None, map(self._folder, each.folders))
+                stamps += filter(None, map(self._folder, each.paths))
         elif not is_listed and _is_remote(system):
             paths = [path for each in parts for path in (*each.reads, *each.paths) if "/" in path]
             stamps += filter(None, (self._remote(system, path) for path in paths))
@@ -145,7 +145,7 @@ class Files:
         """Of all the files in it, or that match it as a pattern."""
         if path not in self._folders:
             pattern = os.path.join(glob.escape(path), "**") if os.path.isdir(path) else ""
-            pattern = pattern or (path if "*" in path and "/" in path else "")
+            pattern = pattern or (path if glob.has_magic(path) and "/" in path else "")
             found = glob.iglob(pattern, recursive=True, include_hidden=True) if pattern else ()
             if len(files := sorted(islice(found, most))) == most:
                 self._folders[path] = -1

@@ -36,7 +36,9 @@ class Modules:
         self._places: dict[str, list[Path]] = {}
         self._digests: dict[str, int] = {}
         self._sources: dict[str, tuple[int, set[str]]] = {}
-        packages = set[str]()
+        packages, self.here = set[str](), set[str]()  # the second is the current folder's names
+        with suppress(OSError):
+            self.here.update(os.listdir())
         for folder in map(os.path.abspath, sys.path):
             with suppress(OSError):
                 names = os.listdir(folder)

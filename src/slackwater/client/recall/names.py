@@ -123,7 +123,6 @@ class Namer:
     def _end_parts(self) -> list[Seen]:
         if self._strings:
             (own := Seen()).add_strings(self._strings, self._modules)
-            own.folders = own.paths
             self._meet(own)
         return self._parts
 

@@ -11,6 +11,7 @@ import time
 from collections import Counter
 from importlib import import_module
 from typing import Any
+from weakref import WeakKeyDictionary
 
 from xxhash import xxh3_128_hexdigest
 
@@ -102,6 +103,7 @@ def _begin() -> Replay | None:
 
 
 current = _begin()
+runs = WeakKeyDictionary[Session, int]()  # a digest of each one's calls of `client.run`
 
 
 def records(steps: int) -> bool:
@@ -112,10 +114,22 @@ def records(steps: int) -> bool:
 def note_set_up(value: Any) -> None:
     """Later tasks may depend on it."""
     if current is not None:
-        seen = look_at(value, Modules({}))
-        digest = os.urandom(8) if seen.is_nameless else seen.digest
+        digest = _digest(value)
         with current.lock:
-            current.set_up = digest_of(current.set_up, digest, seen.code)
+            current.set_up = digest_of(current.set_up, digest)
+
+
+def note_run(session: Session, call: Any) -> None:
+    """The same for `client.run`, which the scheduler does not remember for the cache either."""
+    if current is not None:
+        return note_set_up(call)
+    runs[session] = digest_of(runs.get(session), _digest(call))
+    return None
+
+
+def _digest(value: Any) -> int:
+    seen = look_at(value, Modules({}))
+    return digest_of(os.urandom(8) if seen.is_nameless else seen.digest, seen.code)
 
 
 def note_shared(step: Any) -> None:

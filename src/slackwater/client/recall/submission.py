@@ -72,7 +72,7 @@ class Submission:
         self._script = run.script if run else 0
         common, modules = _survey(session, self._script, is_cached)
         self._notes = run.notes(session) if run else None
-        set_up = run.set_up if run else 0
+        set_up = run.set_up if run else replay.runs.get(session, 0)
         shipped = read_kit(kit)
         packages = [(each.name, each.digest) for each in shipped.packages]
         around = digest_of(common, modules.packages, shipped.variables, packages, set_up)

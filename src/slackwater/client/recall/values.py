@@ -8,7 +8,7 @@ import re
 from bisect import bisect_left
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from itertools import accumulate
+from itertools import accumulate, islice
 from pathlib import PurePath
 from types import CodeType, FunctionType
 from typing import Any
@@ -25,6 +25,13 @@ from slackwater.serialization.canonical import names_of
 from slackwater.serialization.values import buffer_spans
 
 MOST_PLAIN, LONGEST_PLAIN = 256, 4_096  # items, and characters of one
+MOST_IN_COLUMN = 1_000_000  # paths
+_COLUMNS = {
+    ("numpy", "ndarray"),
+    ("numpy", "str_"),
+    ("pyarrow", "Array"),
+    ("pyarrow", "ChunkedArray"),
+}
 SHORTEST_KEY = 32  # that may have a token
 _NOTES = re.compile(rb"(?<=/\.slackwater-)[0-9a-f]{16}")  # the folder of a write's notes
 # Where a string of up to 4 KiB may begin in a pickle. Other bytes that match only add caution.
@@ -41,7 +48,6 @@ class Seen:
     digest: bytes = b""
     code: int = 0  # a digest of the user's modules that it names
     paths: list[str] = field(default_factory=list)  # strings that may be those of files
-    folders: list[str] = field(default_factory=list)  # those of them that are no function's own
     reads: list[str] = field(default_factory=list)  # that one of Dask's readers opens
     trees: list[tuple[Any, str]] = field(default_factory=list)  # whole folders, with their systems
     writes: list[str] = field(default_factory=list)  # the files or folders of Dask's writers
@@ -60,7 +66,6 @@ class Seen:
     def add(self, other: Seen) -> None:
         self.code = hash((self.code, other.code)) if other.code else self.code
         self.paths += other.paths
-        self.folders += other.folders
         self.reads += other.reads
         self.trees += other.trees
         self.writes += other.writes
@@ -68,12 +73,13 @@ class Seen:
         self.is_listed |= other.is_listed
         self.is_nameless |= other.is_nameless
 
-    def add_strings(self, strings: Iterable[str], modules: Modules) -> None:
+    def add_strings(self, strings: Iterable[str], modules: Modules, are_data: bool = True) -> None:
+        """Unless they `are_data`, some are the names of attributes and variables."""
         for each in strings:
             if each.partition(".")[0] in modules.names:
                 self.code = hash((self.code, modules.digest(each.partition(".")[0])))
-            if _MAY_BE_PATH.match(each):
-                self.paths.append(each)
+            if _MAY_BE_PATH.match(each) or (are_data and each in modules.here):
+                self.paths.append(os.path.expanduser(each) if each[0] == "~" else each)
 
 
 def without_tokens(data: bytes) -> bytes:
@@ -94,7 +100,7 @@ def look_at(value: Any, modules: Modules) -> Seen:
             return Seen(is_nameless=True)
         seen = reducer.seen
         seen.digest = digest
-    seen.add_strings(strings, modules)
+    seen.add_strings(strings, modules, are_data=seen is not reducer.seen)
     if _READER in strings:
         seen.reads += (each for each in seen.paths if "/" in each)
         seen.is_listed = _LISTED in strings
@@ -102,8 +108,6 @@ def look_at(value: Any, modules: Modules) -> Seen:
         seen.paths = [each for each in seen.paths if each not in (*seen.reads, *seen.writes)]
     if seen.writes:
         seen.system = None
-    elif not (reducer.has_functions or seen.system):
-        seen.folders = seen.paths.copy()
     return seen
 
 
@@ -111,11 +115,11 @@ def _strings_if_plain(value: Any) -> list[str] | None:
     """Those in a small value that is only of Python's own types, as a reader's part is."""
     items, strings = [value], []
     for each in items:
-        if (kind := type(each)) is str and len(each) <= LONGEST_PLAIN:
-            strings.append(each)
+        if (kind := type(each)) in (str, bytes) and len(each) <= LONGEST_PLAIN:
+            strings.append(os.fsdecode(each))
         elif kind in (tuple, list, dict) and len(items) + len(each) <= MOST_PLAIN:
             items += (*each, *each.values()) if kind is dict else each
-        elif kind not in ATOMS and not (kind is bytes and len(each) <= LONGEST_PLAIN):
+        elif kind not in ATOMS:
             return None
     return strings
 
@@ -133,13 +137,15 @@ class _Reducer:
     """What it writes is never loaded."""
 
     def __init__(self) -> None:
-        self.seen, self.has_functions = Seen(), False
+        self.seen = Seen()
         self._kinds: dict[type, set[tuple[str, str]]] = {}
         self._keys: dict[str, None] = {}  # the names in those of the Dask tasks that it holds
 
     def digest(self, value: Any) -> tuple[bytes, list[str]]:
         """With the strings in it."""
         data, digest = serialize(value, first=self.reduce), xxh3_128()
+        if data.is_canonical:  # a plain array, which no reducer is shown
+            self.reduce(value)
         spans = buffer_spans(data.parts[0])
         ends = list(accumulate(map(len, data.parts)))
         count = bisect_left(ends, spans[0][0]) + 1 if spans else len(ends)
@@ -157,14 +163,13 @@ class _Reducer:
     def reduce(self, value: Any) -> Any:
         kind, seen = type(value), self.seen
         if kind is FunctionType:
-            self.has_functions = True
             return NotImplemented if contents.has_name(value) else (tuple, (), _parts_of(value))
         if isinstance(value, Handle):
             return Handle, (None, value.id)
         if isinstance(value, Task | TaskRef | Alias | DataNode):
             return self._reduce_node(value)
         if isinstance(value, PurePath):
-            seen.paths.append(str(value))
+            seen.paths.append(os.path.expanduser(value))
         names = self._kinds.get(kind) or self._kinds.setdefault(kind, names_of(kind))
         if ("fsspec", "AbstractFileSystem") in names:
             seen.system = seen.system or value
@@ -176,6 +181,9 @@ class _Reducer:
 
             seen.reads.append(value.fragment.path)
             seen.system = seen.system or ArrowFSWrapper(value.fragment.filesystem)
+        elif not _COLUMNS.isdisjoint(names):
+            seen.paths += (paths := _paths_in_column(value))
+            seen.is_nameless |= len(paths) > MOST_IN_COLUMN
         elif ("zarr", "Array") in names:
             self._note_array(value)
         elif ("dask", "ToParquetFunctionWrapper") in names:
@@ -199,6 +207,22 @@ class _Reducer:
         if root is not None:
             self.seen.trees.append((getattr(store, "fs", None), os.path.join(root, array.path)))
         self.seen.is_nameless |= root is None and type(store).__name__ != "MemoryStore"
+
+
+def _paths_in_column(column: Any) -> list[str]:
+    """Its text that has a slash, but for addresses. NumPy's and Arrow's is in no pickle."""
+    if hasattr(column, "dtype"):
+        texts = column.ravel().tolist() if column.dtype.kind in "UST" else []
+    elif "string" in str(column.type) and not column.type.num_fields:
+        from pyarrow import compute
+
+        distinct = compute.unique(column.cast("large_string"))
+        texts = distinct.filter(compute.match_substring(distinct, "/")).to_pylist()
+    else:
+        texts = []
+    found = (os.fsdecode(each) for each in texts if isinstance(each, str | bytes))
+    paths = (each for each in found if "/" in each and "://" not in each.removeprefix("file://"))
+    return list(islice(dict.fromkeys(paths), MOST_IN_COLUMN + 1))
 
 
 def _parts_of(function: FunctionType) -> tuple[Any, ...]:
