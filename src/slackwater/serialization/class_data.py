@@ -12,9 +12,9 @@ import copy
 import enum
 import functools
 import weakref
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextvars import ContextVar
-from typing import Any, TypeVar
+from typing import Any
 
 from slackwater.protocol.base import COUNTER_BITS
 from slackwater.serialization import protocols, registries, tallies
@@ -29,7 +29,6 @@ from slackwater.serialization.class_versions import (
     version_of,
 )
 
-T = TypeVar("T")
 Setter = Callable[[type, Any], Any]
 Record = tuple[Ledger, dict[str, int]]  # of a loaded class, with the ids of its attributes
 
@@ -38,6 +37,7 @@ met: set[type] = set()  # the classes that it has loaded
 sendings = 0  # of classes, so far
 sent_at: weakref.WeakKeyDictionary[type, int] = weakref.WeakKeyDictionary()
 
+_snapshot: Callable[[type], bytes] | None = None  # in a task process
 _has_run = False  # some of the task's code
 _unread: set[type] = set()  # the classes that it has loaded before that
 _unversioned: weakref.WeakKeyDictionary[type, Any] = weakref.WeakKeyDictionary()
@@ -65,9 +65,10 @@ class ClassChanged(RuntimeError):
         )
 
 
-def begin_task(key: int) -> None:
-    global task, _has_run
-    task, _has_run = 1 + key % (1 << COUNTER_BITS), False
+def begin_task(key: int, snapshot: Callable[[type], bytes]) -> None:
+    """`snapshot` stores a class, so that the task's changes to it can be undone."""
+    global task, _has_run, _snapshot
+    task, _has_run, _snapshot = 1 + key % (1 << COUNTER_BITS), False, snapshot
     met.clear()
 
 
@@ -86,11 +87,9 @@ def read_loaded() -> None:
 
 
 def _read(kind: type) -> None:
-    from slackwater.serialization.values import serialize  # which imports this
-
     (ledger := ledgers[kind]).note_load(parts_of(kind), task)
-    if _is_task_local(kind) and not is_client():
-        ledger.as_loaded = serialize(kind).tobytes()
+    if _snapshot and _is_task_local(kind):
+        ledger.as_loaded = _snapshot(kind)
 
 
 def is_client() -> bool:
@@ -140,55 +139,9 @@ def note_changes(kind: type) -> Ledger:
     return ledgers[kind]
 
 
-def changes_since(began: int) -> dict[type, Ledger]:
-    """The classes that a task has edited, and sent since. Each must be task-local, or put back."""
-    changed = _edited_since(began)
-    for kind, ledger in changed.items():
-        _refuse_changes(kind, ledger)
-    return changed
-
-
-def _edited_since(began: int) -> dict[type, Ledger]:
-    sent = [] if is_client() else list(sent_at.items())
-    held = {kind: ledgers[kind] for kind, at in sent if at > began}
-    return {k: e for k, e in held.items() if e.is_edited and not tallies.is_former(e.stamp)}
-
-
-def _refuse_changes(kind: type, ledger: Ledger) -> None:
+def refuse_changes(kind: type, ledger: Ledger) -> None:
     if ledger.changed() and not ledger.as_loaded:
         raise ClassChanged.of(kind, ledger.changed())
-
-
-def without_changes(store: Callable[[], T], undone: tuple[type, ...] = ()) -> T:
-    """Stores a task's result, with its classes as the task was given them."""
-    began = sendings
-    try:
-        stored = store()
-    except Exception:  # perhaps over what a task-local class has gained, such as a connection
-        local = {k: e for k, e in _edited_since(began).items() if e.as_loaded and k not in undone}
-        if not local:
-            raise
-        _undo(local.values())
-    else:
-        if sendings == began or not (changed := changes_since(began)):
-            return stored
-        del stored
-        _undo(changed.values())
-        return store()
-    return without_changes(store, (*undone, *local))
-
-
-def _undo(changed: Collection[Ledger]) -> None:
-    from slackwater.serialization.values import deserialize  # which imports this
-
-    for ledger in changed:
-        if ledger.changed():
-            ledger.is_outdated = True
-        else:
-            ledger.stamp, ledger.is_edited = ledger.stamp_as_loaded, False
-    for ledger in changed:
-        if ledger.is_outdated:
-            deserialize(memoryview(ledger.as_loaded), copy=True)
 
 
 def set_attributes(usual: Setter, stamp: Any, kind: type, state: Any) -> None:
@@ -263,7 +216,7 @@ class Arrival:
                 is_later = edit_of(stamp, METHODS) > edit_of(self._own, METHODS)
             elif not is_client() and version_of(stamp)[0] > version_of(self._own)[0]:
                 is_later = True
-                _refuse_changes(kind, ledger)
+                refuse_changes(kind, ledger)
             self.is_taken = is_later or ledger.is_outdated
 
     def pairs(self, alike: bool) -> Iterator[registries.Pair]:

@@ -26,7 +26,7 @@ from slackwater.protocol.base import as_checksum
 from slackwater.serialization import (
     arrow,
     canonical,
-    class_data,
+    class_changes,
     frames,
     locks,
     masks,
@@ -53,7 +53,7 @@ _BY_VALUE = frozenset({"numpy", "pandas", "pyarrow", "dateutil", "pytz", "builti
 
 def serialize_result(value: Any, dense: bool = False) -> values.Serialized:
     """A task's result, with its meaning unless equal values always have equal bytes."""
-    stored = class_data.without_changes(lambda: values.serialize(value, dense))
+    stored = class_changes.without_changes(lambda: values.serialize(value, dense))
     if not (stored.is_canonical or stored.meaning):
         stored.meaning = meaning_of(value, stored.size, stored.has_sets)
     return stored

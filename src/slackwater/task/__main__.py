@@ -8,7 +8,7 @@ import sys
 from functools import partial
 
 from slackwater.exchange import grouping, matching
-from slackwater.serialization import class_data, locks
+from slackwater.serialization import class_changes, locks
 from slackwater.system import library_options
 from slackwater.system.imports import after_import
 from slackwater.system.kinship import adopt_orphans, die_with_parent
@@ -72,7 +72,7 @@ def main(
     matching.install(for_all=True)
     grouping.install()
     library_options.apply_on_import()
-    class_data.begin_task(0)
+    class_changes.begin_task(0)
     del sys.argv[1:]  # user code that parses its arguments should find none
     Slot(own_link, gate, own_arena, int(arena_bytes), spill_path, files, board).serve()
 

@@ -12,7 +12,7 @@ from pathlib import Path
 from msgspec import msgpack
 
 from slackwater.config.limits import MAX_SIDECAR_BYTES
-from slackwater.serialization import class_data, classes, pack_exception
+from slackwater.serialization import class_changes, class_data, classes, pack_exception
 from slackwater.system.confinement import confine
 from slackwater.system.kinship import die_with_parent
 from slackwater.task.setup import call
@@ -23,11 +23,11 @@ def _call(pickled: bytes, refusal: str) -> bytes:
     try:
         if refusal:
             raise PermissionError(refusal)
-        class_data.begin_task(0)
+        class_changes.begin_task(0)
         function, args, kwargs = classes.loads(pickled)
         class_data.begin_code()
         result = call(function, False, *args, **kwargs)
-        answer = class_data.without_changes(lambda: classes.dumps((result, None)))
+        answer = class_changes.without_changes(lambda: classes.dumps((result, None)))
         if len(answer) > MAX_SIDECAR_BYTES:
             raise ValueError(f"its result takes {len(answer):,} bytes, past {MAX_SIDECAR_BYTES:,}")
     except Exception as error:
