@@ -12,6 +12,9 @@ from slackwater.system.portable import IS_LINUX
 __version__ = "0.5.0"
 
 __all__ = [
+    "Actor",
+    "ActorFuture",
+    "BaseActorFuture",
     "CancelledError",
     "ClassChanged",
     "Client",
@@ -62,6 +65,9 @@ _HOMES = {
 
 if TYPE_CHECKING:
     from slackwater.client import (
+        Actor,
+        ActorFuture,
+        BaseActorFuture,
         CancelledError,
         Client,
         ClusterError,

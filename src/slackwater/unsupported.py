@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Mapping
 
-_ACTORS = "a Variable or a Queue, or pass the state along as a future"
+_ACTORS = "client.submit(Class, actor=True)"
 _EVENTS = "a Queue; what tasks print and warn of already reaches their client"
 _REPORT = "client.report() or performance_report"
 _PLUGIN = "a WorkerPlugin"
@@ -50,7 +50,6 @@ WORKER_ATTRIBUTES = {
 }
 
 NAMES = {
-    **dict.fromkeys(("Actor", "ActorFuture", "BaseActorFuture"), _ACTORS),
     **dict.fromkeys(("CondaInstall", "InstallPlugin", "PipInstall"), _PLUGIN),
     "Environ": "client.job_environment",
     **dict.fromkeys(("NannyPlugin", "SchedulerPlugin"), _PLUGIN),

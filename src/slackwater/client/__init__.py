@@ -8,6 +8,7 @@ from concurrent.futures import CancelledError
 from typing import TYPE_CHECKING
 
 from slackwater.client import defaults, inside
+from slackwater.client.actors import Actor, ActorFuture, BaseActorFuture
 from slackwater.client.client import Client, default_client, get_client
 from slackwater.client.connection import Connection
 from slackwater.client.coordination import (
@@ -45,6 +46,9 @@ else:
     from slackwater.client.elsewhere import LocalCluster
 
 __all__ = [
+    "Actor",
+    "ActorFuture",
+    "BaseActorFuture",
     "CancelledError",
     "Client",
     "ClusterError",

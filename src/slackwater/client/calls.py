@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 from dask.utils import funcname
 from msgspec.structs import replace
 
-from slackwater.client import work
+from slackwater.client import actors, work
 from slackwater.client.arguments import (
     CALL_ARGUMENTS,
     Resources,
@@ -53,9 +53,13 @@ class Calling(Connection):
         """Runs `func(*args, **kwargs)`, with each future among the arguments as its result.
 
         Equal pure calls, and calls with equal keys, share a result while a future refers to it.
+        With `actor=True`, the result stays on its worker, and the future gives an `Actor` for it.
         """
+        is_actor = any([kwargs.pop("actor", False), kwargs.pop("actors", False)])
         _check_call("submit", func, kwargs, workers, allow_other_workers)
         options = task_options(workers, allow_other_workers, retries, priority, resources)
+        if is_actor:
+            return actors.start(self, func, args, kwargs, key, options)
         options = _with_cache(options, pure)
         if options is not None and options.workers:
             options = self._gangs.options_for(func, kwargs, options)

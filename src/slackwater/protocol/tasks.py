@@ -56,6 +56,7 @@ class Run(Message):
     logs: dict[str, int] | None = None  # as in Options
     repeatable: bool = False  # as in Options
     may_start_again: bool = False  # even after an effect, as one of Dask's writers may
+    alone: bool = False  # as in Options
     repeats: bool = False  # its task has finished before, or may have
     fence: Fence = Fence.NONE
     progress: bytes = b""  # from the Done of its first run

@@ -121,6 +121,7 @@ def _particulars(task: Task, cluster: Cluster) -> list[Any]:
     fields: list[object] = [options.sets_up, is_personal, once]
     fields += [options.depth, options.logs, options.repeatable]
     fields.append(options.repeatable or options.writes or options.incidental or options.retries > 0)
+    fields.append(options.alone)
     if fence := fence_of(cluster, task):
         repeats = task.made or cluster.begun.get(task.key) == Begun.RESUMED
         fields += [repeats, fence, cluster.progress.get(task.key, b"")]

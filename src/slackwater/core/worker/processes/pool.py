@@ -83,8 +83,8 @@ class Pool:
             return keeper if keeper.is_idle else None
         if setup.goes_home(task.run, line):
             return line.idle_base()
-        values = self.sharing.values_of(task) if task.reused else None
-        holder, must_be_new = None, task.run.depth == DRIVER_DEPTH
+        values = self.sharing.values_of(task) if task.reused and not task.run.alone else None
+        holder, must_be_new = None, task.run.depth == DRIVER_DEPTH or task.run.alone
         if values:
             if self.sharing.is_loading(values):
                 return None
@@ -126,6 +126,7 @@ class Pool:
         """One that must serve two outfits, as it keeps an input, takes no task that it need not."""
         outfit = self._outfit_with(process, task)
         process.is_spent |= process.outfit not in (None, outfit) or process.runs_script
+        process.is_spent |= task.run.alone
         process.outfit = outfit
 
     def reserve_for_client(self, process: Process) -> None:
