@@ -1,9 +1,11 @@
 """A plugin with no scope has one set-up and one teardown, on the object that every task saw."""
 
 import os
+import sys
 import threading
 from concurrent import futures
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import distributed
 import numpy as np
@@ -32,6 +34,8 @@ from tests.deploy.processes import eventually
 def peers():
     size = {"n_workers": 1, "threads_per_worker": 4, "dashboard_address": None}
     with (
+        mock.patch.dict(os.environ),  # Dask changes these two, which later clusters would inherit
+        mock.patch.object(sys, "path", [*sys.path]),
         distributed.LocalCluster(**size) as cluster,
         distributed.Client(cluster, set_as_default=False) as dask,
         Rig(1, slots=4, cap=1024 * MIB) as rig,
