@@ -59,12 +59,16 @@ def _make(options: Namespace, number: int) -> None:
     draft.rename(path)
 
 
+def make_input(options: Namespace) -> None:
+    with pool() as processes:
+        processes.map(partial(_make, options), range(options.distinct, -1, -1), 1)
+
+
 @contextlib.contextmanager
 def serving(options: Namespace) -> Iterator[tuple[list[int], Path]]:
     """Gives the servers' ids, and the folder of what is written. That is in memory, since a real
     bucket would not take the disk's time."""
-    with pool() as processes:
-        processes.map(partial(_make, options), range(options.distinct, -1, -1), 1)
+    make_input(options)
     paths = input_paths(options)
     inputs = {f"visits/{n:07}.parquet": paths[n % len(paths)] for n in range(options.files)}
     inputs["articles/0.parquet"] = articles_path(options)

@@ -45,9 +45,15 @@ def solve(products: list[np.ndarray]) -> list[float]:
     return [(p * d - b * q) / (a * d - b * b), (a * q - b * p) / (a * d - b * b)]
 
 
+def worth(column: Callable[[str], Any], model: list[float]) -> Any:
+    """Of any system's columns."""
+    fitted = column("count") * model[0] + column("minutes") * model[1]
+    return fitted + column("paid") * column("profit")
+
+
 def score(rows: pd.DataFrame, model: list[float]) -> pd.DataFrame:
-    worth = rows["count"] * model[0] + rows.minutes * model[1] + rows.paid * rows.profit
-    return rows[KEPT[:3]].assign(score=(worth / (abs(worth) + 5000)).astype("float32"))
+    worths = worth(rows.get, model)
+    return rows[KEPT[:3]].assign(score=(worths / (abs(worths) + 5000)).astype("float32"))
 
 
 def articles(count: int) -> pd.DataFrame:

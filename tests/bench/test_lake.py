@@ -1,9 +1,12 @@
 """The night on a data lake runs to its end at a tiny size, and accounts for each phase."""
 
 import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
+
+import pytest
 
 from benchmarks.lake.tables import PHASES
 
@@ -17,3 +20,11 @@ def test_its_rows_are_right_and_each_phase_has_its_times(tmp_path):
     done = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True)
     assert " s, right. The limit is " in done.stdout, done.stdout + done.stderr
     assert all(f"| {phase} | " in done.stdout for phase in PHASES)
+
+
+@pytest.mark.skipif(not shutil.which("weed"), reason="needs SeaweedFS")
+def test_its_rows_are_right_on_a_real_server(tmp_path):
+    command = [sys.executable, "-m", "benchmarks.lake.peers", "slackwater", *TINY.split()]
+    command += ["--folder", tmp_path]
+    done = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True)
+    assert " s, right, peak " in done.stdout, done.stdout + done.stderr
