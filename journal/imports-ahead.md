@@ -42,6 +42,11 @@ At first a worker that had run any task did not listen. So after one warm-up cal
 imported for itself, which took 5 of a small join's 20 core-seconds. Now it listens, and forks replace
 the processes that have cached less than the libraries would add.
 
+Arrays were announced only by their import, which most scripts do before they make a client. A night on
+Zarr then had every process import Dask's arrays, zarr and s3fs: 35 core-seconds, against 26 once building
+an array counted too. The template also imports our own modules for frames, and reads any CA bundle
+that the environment names. Each had cost every process up to 0.1 s.
+
 A worker that joins later is not told, and a busy one does not listen. Their processes
 import for themselves, as before. Once the template has the same libraries, a process's own copy counts
 as a leak, so it is replaced when a task is short of memory, unless it has cached four times as much.

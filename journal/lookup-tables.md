@@ -67,6 +67,11 @@ That was the table, so it ignored the index and had pandas count the matches in 
 took 30 s, and with text keys it ran out of memory. No test saw it, since every answer was right. It
 now asks the index first.
 
+Shuffled merges had a like fault, which only a profile of a selective night showed. Each built an index
+of its small side to bound its result, dropped it, and let the merge build another. If that side
+repeated keys, pandas then counted the matches, at three times the cost of the merge. One index now does
+all three, and that night's merges take 14 to 15 core-seconds, where they took 29.
+
 ## Choosing a row's partition
 
 Dask hashes keys with pandas, which makes an object of each distinct text. For 1.35 million rows:
@@ -79,7 +84,9 @@ Dask hashes keys with pandas, which makes an object of each distinct text. For 1
 C for integers would save 7 ms more, and be one more copy of pandas' hash. The one for text is checked
 against pandas in each process, because a source that pandas hashes must agree with one that we do.
 
-## Where the night's time goes now
+## Where the night's time went next
+
+[Later work](lake-night-cpu.md) has newer figures.
 
 At full size, on 16 cores that the S3 server shares, with four workers of 2 GiB. Reading and writing
 S3 were changed meanwhile too. Every answer was checked, and no worker passed its cap.
@@ -120,4 +127,3 @@ A table of 2 GB in one partition was merged under caps of 4 GiB, with an index o
 - A table's text key is copied into its index, which makes that stand alone.
 - A table of several partitions that Dask broadcasts keeps Dask's task for each pair of partitions.
   One task for all would store less, but would need the whole table to fit.
-- A group-by's `factorize` could use the index too. It would save 25 of the 800 ms of a file.

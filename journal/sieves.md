@@ -40,7 +40,13 @@ The sifted side's tasks have new keys, since another graph may want the whole sh
 At full size, with 16 cores and 8 GiB, the night took 16.9 and 17.0 s against release 0.5's 26.0, and
 wrote 2.2 to 2.5 GiB against 6.6. Reads of S3 had changed too, and each merge then still measured its
 small side with pandas. The sieve was ready only 5.9 s after the first task, since Dask joins the
-table's eight files into four tasks of 390 MiB. Reading those apart is the next step.
+table's eight files into four tasks of 390 MiB.
+
+Those files are now read apart, as local ones were under `compute`. Each task then fetches its
+neighbours' footers, so on S3 that is done only while partitions are fewer than slots, and have at most
+eight files. The sieve is ready 2.6 to 4.1 s after the first task, where it took 7.0 in the run before,
+and no task is stopped for memory. With [cheaper merges](lookup-tables.md#what-a-whole-night-found) the
+night went from 18.6 s to 13.2 and 15.5.
 
 On a join whose rows all match, the first stage took 6.0 s with a sieve and 5.5 without, in one pair
 of runs on a busy machine.
