@@ -12,7 +12,6 @@ from __future__ import annotations
 import functools
 import importlib
 import sys
-import sysconfig
 import threading
 from collections.abc import Callable, Hashable
 from typing import Any
@@ -143,6 +142,8 @@ def _is_reentrant(lock: Any) -> bool:
 @functools.lru_cache(maxsize=1)
 def _library_tokens(_modules_loaded: int) -> set[Hashable]:
     """Of the locks that are globals of installed packages."""
+    import sysconfig  # which would otherwise be in every task process
+
     kinds = {module.SerializableLock for module in map(imported, MODULES) if module}
     folders = ("site-packages", "dist-packages", sysconfig.get_path("purelib"))
     tokens: set[Hashable] = set()
