@@ -187,7 +187,7 @@ def are_alike(one: Any, other: Any) -> bool:
     ):
         return False
     if isinstance(one, pd.DataFrame):
-        pairs = zip(one.dtypes, other.dtypes, strict=False)
+        pairs = zip(one._mgr.get_dtypes(), other._mgr.get_dtypes(), strict=False)
         return one.columns.equals(other.columns) and all(same_dtype(*pair) for pair in pairs)
     return not isinstance(one, pd.Series) or same_dtype(one.dtype, other.dtype)
 
@@ -417,6 +417,8 @@ def _may_change_type(index: Any) -> bool:
 
 def _level_types(index: Any) -> list[Any]:
     """A missing label makes a level's integers floats."""
+    if not isinstance(index, pd.MultiIndex):
+        return [index.dtype]
     return [index.get_level_values(at).dtype for at in range(index.nlevels)]
 
 

@@ -340,4 +340,4 @@ def _has_object_keys(task: Any, values: Values) -> bool:
 
 def _has_floats_together(value: Any) -> bool:
     groups = sharing.groups_of(value) if value.ndim == 2 else []
-    return any(value.dtypes.iloc[group[0]].kind in "fc" for group in groups)
+    return any(value._mgr.get_dtypes()[group[0]].kind in "fc" for group in groups)
