@@ -1,5 +1,6 @@
 """Random tables and programs, whose work in batches is compared with Dask's own."""
 
+import math
 import os
 from collections import Counter
 
@@ -8,7 +9,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from slackwater.dask_compat.batches import pipeline, sizes
+from slackwater.dask_compat.batches import pipeline, sizes, spool
 from tests.exchange import kinds, test_differential
 from tests.exchange.test_skew import describe
 
@@ -96,6 +97,7 @@ def check(monkeypatch, pick, build, cap=None, batch=1 / 4, hops=1):
     monkeypatch.setattr(sizes, "BATCH", batch)
     monkeypatch.setattr(sizes, "BUCKET", 1.0)  # with fewer pieces, which would take long
     monkeypatch.setattr(pipeline._Pass, "spooled", counted)
+    monkeypatch.setattr(spool, "SLOW_SECONDS", 0 if hash(pick.getstate()[1]) % 2 else math.inf)
     if pick.random() < 0.7:  # as when it is computed, and not persisted
         monkeypatch.setattr(dd.dask_expr._expr, "optimize_blockwise_fusion", lambda expr: expr)
     test_differential.check(build, describe, all_hops=[hops])

@@ -257,7 +257,7 @@ class Spooled(Partition):
                 self._numbers.append(self._spool.add(_Levels(self._levels)))
             batch, codes = batch.reset_index(drop=True), list(index.codes)
         spaced = index_of(batch) if is_spaced(index_of(batch)) else None
-        if (coder := self._coders[spaced is None]).takes(batch):
+        if self._spool.is_slow and (coder := self._coders[spaced is None]).takes(batch):
             ((_, batch),) = coder.sections(batch)
         self._numbers.append(self._spool.add((batch, spaced, codes)))
 

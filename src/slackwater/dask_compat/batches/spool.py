@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import os
 import threading
+import time
 import weakref
 from collections import deque
 from collections.abc import Iterable, Iterator
@@ -16,7 +17,7 @@ from typing import Any
 
 import numpy as np
 
-from slackwater.config.limits import MIB, PAGE
+from slackwater.config.limits import GIB, MIB, PAGE
 from slackwater.dask_compat.batches import sizes
 from slackwater.serialization import deserialize, serialize
 from slackwater.task import scratch
@@ -25,6 +26,7 @@ from slackwater.task.worker import note_cut
 
 THREADS = 3  # so that the disk has several of a bucket's pieces to read at once
 LEAST_WRITTEN = 2 * MIB
+SLOW_SECONDS = 1.5  # of waiting to write a GiB. Reading it back will take about as long again
 
 
 class Spool:
@@ -36,11 +38,17 @@ class Spool:
         self._held: dict[int, memoryview] = {}  # by offset, until they are written
         self._writing: deque[tuple[Future[None], int]] = deque()
         self._descriptor: int | None = None
+        self._waited = 0.0  # seconds, for writes
         self._threads = ThreadPoolExecutor(THREADS)  # which start as they are needed
 
     @property
     def is_on_disk(self) -> bool:
         return self._descriptor is not None
+
+    @property
+    def is_slow(self) -> bool:
+        """Whether the disk has held its task up for longer than shortening the values would."""
+        return self._waited >= SLOW_SECONDS * (self.size + 4 * sizes.MOST_BATCH) / GIB
 
     def add(self, value: Any) -> int:
         """Returns its number. It is copied, so that no larger array stays alive for its sake."""
@@ -87,8 +95,10 @@ class Spool:
         self._wait(max(sizes.batch_bytes(), self.size - start))
 
     def _wait(self, most_unwritten: int) -> None:
+        began = time.perf_counter()
         while self._writing and self.size - self._writing[0][1] > most_unwritten:
             self._writing.popleft()[0].result()
+        self._waited += time.perf_counter() - began
 
     @scratch.on_disk()
     def _read(self, offset: int, size: int) -> memoryview:
