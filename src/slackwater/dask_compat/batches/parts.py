@@ -102,7 +102,7 @@ def has_arrows_floats(meta: Any) -> bool:
 
 def concatenated(parts: list[Any]) -> Any:
     """As Dask's `_concat`. If they are large and alike, it frees each part as that is copied."""
-    are_pandas = {*map(type, parts)} in ({pd.DataFrame}, {pd.Series})
+    are_pandas = {*map(type, parts)} in ({pd.DataFrame}, {pd.Series}) and any(map(len, parts))
     if not are_pandas or sum(map(sizes.bytes_of, parts)) < LEAST_FREED * (len(parts) + 16):
         return _concat(parts)
     like = _concat([each.iloc[:2] for each in parts])
