@@ -94,8 +94,52 @@ On a disk that writes 390 MB/s, trips to it cost more than the CPU. The first so
 times and read them seven, and took 31 s against 11. Rows that are on disk already are now read again
 in place of being spooled, and sorted rows go straight to the writer: three writes and five reads.
 
+Buckets were sorted, sliced and pickled. They are now an exchange's sections, in its encodings. With spools
+coded too, a group-by of 512 MB wrote 462 MB in place of 1,888, in 30 CPU-seconds against 34. But coding a
+spool that is never dealt costs 4 CPU-seconds a GiB against 1.2, and took a Parquet filter from 4.3 s to 6.2
+("Keep spools and buckets in an exchange's encodings"). So a spool is coded only while its task waits for the disk.
+
 Each Parquet batch made a class, whose cycle kept the batch alive until a full collection. A pass then
 grew by 350 MiB, and failed at a cap of 400. It now grows by 95.
+
+## A shuffle as a sink
+
+A large file that fed a merge or a sort was made whole, and paged. Two gzip files of 1.4 times the cap
+took 55 s to shuffle, against 18 with ample memory. They now take 23 (single runs, on a busy machine).
+
+| Option | |
+|---|---|
+| A task, and so a source, for each batch | The client can't know how many there are. Not built |
+| Several framed sections for one output | A holder frames each section anew from its index, so every transfer would change. Not built |
+| **One section, with a piece for each batch** | The block's format and its transfers stay. A reader checks a long section once, and notes a checksum for each few pieces |
+
+A block's bytes now depend on its worker's cap, so one that is made again elsewhere would seem to be of
+another generation. Its meaning is therefore a running hash of each column, which large sources that
+are not cut use too. That fails for objects and Arrow's fixed types, whose job may then have to redo more.
+
+We took a sort's search of its divisions to [work row by row](bugs/batches-of-a-sort-went-to-other-partitions.md). It need not.
+
+The first tests of this never shuffled at all. When only one column is read, Dask fuses a few files into
+one partition. It then takes that frame for sorted already, or for a merge's lookup table. The second was a
+real gap: the file was stored whole and indexed, and had not ended after 70 s. Each merge now reads it
+for itself, in 27 s against 22.
+
+## Other sinks
+
+Single runs. The machine was busier for the paged ones.
+
+| Job, with 384 MiB | Paged | Cut | How |
+|---|---|---|---|
+| 11 million words, counted | Over 70 s | 21 s | Dask explodes a series with a frame's step, which had no cutter. Counts are added by batch |
+| `pivot_table`, 10 million cells twice | Not timed. Four times that was over 50 s | 17 s | pandas takes 100 bytes a cell, so a range of the index goes at a time |
+| `to_csv` of 650 MB | Over 70 s | 33 s | In multiples of pandas' own chunk, within which it picks one format for dates |
+
+These were left to paging, as they end soon: `groupby.transform` of a heavy key (10 s), a bag's
+`frequencies` whose parts don't fit together (22 s), `nlargest` (15 s), and `persist` (41 s). A result
+on disk would have to give every later task batches, or the whole's bytes without the whole.
+
+The client fills a dataframe's blocks part by part. For 530 MB its peak fell from 1.58 to 1.18 times
+that, in the same time.
 
 ## Arrays
 
