@@ -5,6 +5,7 @@
 Each collection that is given to `assert_eq` must have one machine's exact answer on a cluster.
 A test that fails with `Differs` has found something. CONSTANTS takes what `--set` does.
 With SAMPLE, which is a seed, each test runs with only one of its sets of parameters.
+With ALL_CALLS, what a test plans, computes or writes by itself is on the cluster too.
 """
 
 import os
@@ -28,7 +29,8 @@ class Differs(BaseException):
 
 def _assert_eq(*given, **_):
     for collection in filter(dask.is_dask_collection, given[:2]):
-        wanted = collection.compute()
+        with dask.config.set(scheduler="sync"):
+            wanted = collection.compute()
         try:
             with dask.config.set(scheduler=_clients[0]):
                 fault = difference(collection.compute(), wanted)
@@ -53,10 +55,11 @@ def pytest_collection_modifyitems(items):
 def cluster():
     with (
         Client(n_workers=1, threads_per_worker=1, memory_limit="2GiB") as client,
-        dask.config.set({"dataframe.shuffle.method": "tasks"}, scheduler="sync"),
+        dask.config.set({"dataframe.shuffle.method": "tasks"}),
     ):
         if constants := os.environ.get("CONSTANTS", "").split():
             running.change(constants)
             client.run(running.change, constants)
         _clients.append(client)
-        yield
+        with dask.config.set(scheduler=client if "ALL_CALLS" in os.environ else "sync"):
+            yield
