@@ -5,7 +5,7 @@ import contextlib
 import numpy as np
 import pandas as pd
 
-from tests.random_programs import odd_sources
+from tests.random_programs import odd_sources, sinks
 from tests.random_programs.sources import MOST_ROWS, Sources
 
 
@@ -61,6 +61,17 @@ def write_files(w):
         program.step(steps)
     w.add(program.rows_of(program.frames[-1]))
     w.add(program.written(program.frames[-1]))
+
+
+def write_sinks(w):
+    """A few steps, and then several of the ends that can take rows in batches."""
+    program = w.one(_Program, _Program, _OfOddFiles)(w)
+    steps = [program.filtered, program.assigned, program.by_row, program.merged, program.moved]
+    for _ in range(w.randint(0, 2)):
+        program.step(steps)
+    for _ in range(5):
+        with contextlib.suppress(IndexError):
+            w.add(sinks.answer(w, program.frames[-1], program.of))
 
 
 def write_groups(w):

@@ -25,6 +25,7 @@ KINDS = {
     "joins": frames.write_joins,
     "rows": frames.write_rows,
     "files": frames.write_files,
+    "sinks": frames.write_sinks,
     "groups": frames.write_groups,
     "sorts": frames.write_sorts,
     "arrays": arrays.write,

@@ -25,6 +25,7 @@ dask_compat.lookups.series.LEAST_VALUES=1 exchange.matching.LEAST_ROWS=0 exchang
 dask_compat.lookups.sifting.LEAST_UNSIFTED=1 dask_compat.lookups.sifting.LEAST_RATIO=1
 exchange.encodings.LEAST_ROWS=1 exchange.encodings.LEAST_IN_A_PIECE=0
 exchange.grouping.LEAST_ROWS=1 exchange.grouping.LEAST_GROUPS=1
+dask_compat.batches.parts.LEAST_FREED=0
 dask_compat.exchanges.files.LEAST_APART=0 dask_compat.batches.shuffles.LEAST_LARGE=0
 """
 
