@@ -66,7 +66,7 @@ def write_files(w):
 def write_sinks(w):
     """A few steps, and then several of the ends that can take rows in batches."""
     program = w.one(_Program, _Program, _OfOddFiles)(w)
-    steps = [program.filtered, program.assigned, program.by_row, program.merged, program.moved]
+    steps = [program.filtered, program.assigned, program.by_row, program.looked_up, program.moved]
     for _ in range(w.randint(0, 2)):
         program.step(steps)
     for _ in range(5):

@@ -10,6 +10,7 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from dask.dataframe.io.csv import text_blocks_to_pandas
 
 from slackwater.dask_compat.batches import sizes, texts
 from tests.batches import programs
@@ -74,3 +75,11 @@ def test_a_series_is_mapped_through_a_lazy_one_with_no_meta(count, client):
     with dask.config.set(scheduler=client):
         got = frame.k.map(dd.from_pandas(mapper, count)).compute()
     assert got.tolist() == [6, 2, 8, 2, 10, 18]
+
+
+def test_blocks_of_text_that_are_in_memory_already():
+    def build():
+        blocks, head = [[b"n\n1\n", b"2\n"]], pd.DataFrame({"n": [1]})
+        return text_blocks_to_pandas(pd.read_csv, blocks, b"n\n", head, {}) + 1
+
+    check(build, describe_frame, all_hops=[1])

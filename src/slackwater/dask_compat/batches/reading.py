@@ -71,7 +71,8 @@ def _is_csv(function: Any) -> bool:
 def _csv(expr: Any, key: Any, at: Any) -> Any:
     task, column = _call(task_of(expr, at))
     text, part = task.args
-    if text.func is read_block_from_file and _is_whole_file(*text.args[1:3]):
+    is_read = type(text) is not bytes and text.func is read_block_from_file
+    if is_read and _is_whole_file(*text.args[1:3]):
         text = text.args[0]
     options = {"_data_producer": True, **task.kwargs}
     return Task(key, texts.read_csv, task.func, text, part, column, **options)
