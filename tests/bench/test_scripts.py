@@ -40,6 +40,7 @@ TINY = {
     "policies_cost": ("", "WORKERS, CYCLES = 8, 1"),
     "remote_reads": ("slackwater --nights small-files", "SCALE, SLOTS = 0.002, 1"),
     "restart": ("--tasks 3000", ""),
+    "reuse": ("--workers 1 --scale 0 --files 3", ""),
     "scheduler_alone": (
         "--workers 1 --tasks 200 --pace-ms 1 --idle-seconds 0; "
         "--workers 1 --tasks 200 --pace-ms 1 --idle-seconds 0 --users 2 --all-first",

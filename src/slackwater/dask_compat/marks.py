@@ -11,7 +11,7 @@ import inspect
 import sys
 from collections.abc import Callable, Mapping
 from enum import IntFlag
-from functools import wraps
+from functools import partial, wraps
 from typing import Any, ClassVar
 from weakref import WeakSet
 
@@ -176,16 +176,22 @@ _FUNCTIONS = frozenset({"func", "function", "arg", "chunk", "combine", "aggregat
 
 
 def _with_marked_functions(original: Any, /, *args: Any, **kwargs: Any) -> Any:
-    return _cached_if_asked(_marking_functions, original, *args, **kwargs)
-
-
-def _cached_if_asked(original: Any, /, *args: Any, **kwargs: Any) -> Any:
-    made = original(*args, **kwargs)
-    if not (seconds := current_lifetime()):
+    made = _marking_functions(original, *args, **kwargs)
+    if not (seconds := current_lifetime()) or not any(map(_is_users, (*args, *kwargs.values()))):
         return made
     from slackwater.dask_compat.cached_frames import as_cached
 
     return as_cached(made, seconds)
+
+
+def _is_users(value: Any) -> bool:
+    """Dask builds its own readers and methods from the same calls."""
+    while type(value) is partial:
+        value = value.func
+    module = str(getattr(value, "__module__", "")).partition(".")[0]
+    return (
+        callable(value) and not is_dask_collection(value) and module not in ("dask", "slackwater")
+    )
 
 
 def _marking_functions(original: Any, /, *args: Any, **kwargs: Any) -> Any:
