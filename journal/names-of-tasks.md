@@ -1,0 +1,80 @@
+# Naming tasks, for a script's next run and for a cache
+
+## The problem
+
+A script's worker froze for 7 s when 100 of its 120 tasks had ended. With `--restarts 1` the night
+then took 240 runs. Eight clients that loaded one table of 400 MiB loaded it eight times. A night
+that failed on its 19th file ran all 20 again. In each case the cluster had the work, under a key that
+the next submission could not know: keys are a session's number and a counter.
+
+## What names a task
+
+| Option | Outcome |
+|---|---|
+| Dask's keys | Not built. A frame's token covers all its files, so one changed day renames every partition. An impure call's is random. A key that the user gives says nothing of the code |
+| The place in the script's order, with the old session taken over | Not built. It serves no cache, and one `as_completed` loop changes the order |
+| A walk of Dask's graph | Not built. It would need its own reading of folded layers, fused tasks, tangles and exchanges, and whatever it missed would give an old answer |
+| **The encoded payload** | Chosen. It is what a worker runs, so nothing that is sent can be missed |
+
+Payloads of equal tasks differ, and each difference had to be found by comparing two runs:
+
+| Difference | What was done |
+|---|---|
+| A step's key | Left out |
+| A subgraph is inline at its first use, and then compressed or a literal | All three have the digest of its steps |
+| The first three tasks of a shape are encoded, and the rest cast from a mould | A cast has a list or a dict as it is. The first version did not look into those, **so only the first three files of a folder were watched**. A test passed, because it changed the second file. A script that ended in a `TypeError` showed it |
+| A function's file, which is in another folder in each run | Functions are pickled once more for the name, without files and lines |
+| Dask's tokens inside a pipeline's tasks, and the order of its inputs | Keys are numbered, and inputs are in order of use. Before that, a shuffle, a lookup and a merge all ran twice |
+| A write's token, its notes' folder, and whether its target existed | Left out. Such a write's steps are taken over all together or not at all |
+| cloudpickle's random name for a script's class | In a script it is derived from the job. Leaving it out would have been wrong: old results would load as instances of another class |
+| The cluster's size, which decides a wide exchange's plan | A later run is told what the first was |
+
+An independent check of 140 forms of input found paths that were not seen: in Arrow and NumPy
+columns, under `~`, as bytes, as bare names, and folders in closures. They now are.
+
+## What a script's run leaves
+
+Keeping every result until the script ends would change its memory. Keeping a table of small values
+would need new rules for `once`, for saved results and for second runs. So only the tasks' *records*
+stay, and the next run wants the old keys. The usual rules then decide what runs: a kept result never
+does, and a freed one has a fenced second run with its checksum compared. The results that were
+still needed at the loss are held until the next run has passed them.
+
+Three things that this alone got wrong:
+
+- **A fetched value is freed,** and a `groupby` that returned 2 KB cost its whole stage again. Such
+  values are now saved, up to 256 MiB.
+- **A loop of `persist` and `wait`** would have recomputed every round. A freed result's future is
+  now finished at once, and is held only when something takes it.
+- **The script's own statements run again.** `shutil.rmtree(out)` or `overwrite=True` removes what
+  the skipped writers had written, which would be silent loss. The gate now logs what the script
+  removes and rewrites, and the effects before that run again, as they did before.
+
+A task's own output changes the versions of the files that it names, so `append(log, row)` would
+never match. The first version of each file is therefore noted. One that has only appeared, grown or
+gone keeps that version, but only for tasks that had side effects. This errs in one case: a task
+with side effects whose plain input was appended to by someone else between the runs is not repeated.
+The gate knows which files a task read, and reporting those would be exact, at a journal entry for each.
+
+## Figures
+
+| Case | Before | After |
+|---|---|---|
+| Runs of 120 tasks, with the script's worker frozen for 7 s | 240 | 121 |
+| Loads of one table by eight clients | 8 | 1 |
+| Tasks run by a cell that is run again, of 20 | 20 | 0 |
+| Tasks run on the night after one file was mended, of 20 | 20 | 1 |
+
+A night of three stages had 48 reads into a shuffle, 48 writes, 24 `once` tasks and 48 further reads.
+Its script's worker, one of four, was killed at four moments, once together with the scheduler. Each
+time the answer was right, and only 0, 4, 6 and 18 of the first reads ran again, for blocks that
+the dead worker had held.
+
+COST
+
+## Not done
+
+- Naming is Python, in the client. The mould caster could give digests as it fills the gaps.
+- `to_parquet(overwrite=True)` makes a restarted script write everything again. Putting that removal
+  off until a writer is known to run would end that.
+- Sharing a cache among users, and among processes for classes that are defined in a script.
