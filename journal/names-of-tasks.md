@@ -46,9 +46,10 @@ Three things that this alone got wrong:
   values are now saved, up to 256 MiB.
 - **A loop of `persist` and `wait`** would have recomputed every round. A freed result's future is
   now finished at once, and is held only when something takes it.
-- **The script's own statements run again.** `shutil.rmtree(out)` or `overwrite=True` removes what
-  the skipped writers had written, which would be silent loss. The gate now logs what the script
-  removes and rewrites, and the effects before that run again, as they did before.
+- **The script's own statements run again.** `shutil.rmtree(out)` removes what the skipped
+  writers had written, which would be silent loss. The gate now logs what the script removes and
+  rewrites, and the effects before that run again, as they did before. That would have undone most
+  nights, which use `to_parquet(overwrite=True)`. So its removal is put off until a writer is new.
 
 A task's own output changes the versions of the files that it names, so `append(log, row)` would
 never match. The first version of each file is therefore noted. One that has only appeared, grown or
@@ -75,6 +76,5 @@ COST
 ## Not done
 
 - Naming is Python, in the client. The mould caster could give digests as it fills the gaps.
-- `to_parquet(overwrite=True)` makes a restarted script write everything again. Putting that removal
-  off until a writer is known to run would end that.
+- A restarted script writes a Zarr array again, since that is made by the script itself.
 - Sharing a cache among users, and among processes for classes that are defined in a script.

@@ -1,6 +1,5 @@
 """`dask.annotate(cache=...)` on a cluster with a store."""
 
-import json
 import os
 
 import dask
@@ -136,15 +135,14 @@ def test_results_outlast_every_process_until_they_are_cleared(fleet, runs):
             assert client.submit(runs.note, bytes(9_000)).result() == bytes(9_000)
         return runs.take()
 
-    fleet.start(1, f"--store={store}")
+    watcher = fleet.start(1, f"--store={store}")
     assert night() == 1
-    eventually(lambda: fleet.status()["store"]["results"] == 1)
-    (listed,) = json.loads(fleet.command("cache", "list", "--json").stdout)
-    assert [each["results"] for each in listed["kept"]] == [1]
+    eventually(lambda: watcher.ask("status")["store"]["results"] == 1)
     fleet.stop("w0")
     fleet.restart("scheduler")
     fleet.worker("w1")
     assert night() == 0
-    assert "1 of 1 task from the cache" in fleet.command("cache", "list").stdout
+    assert "1 of 1 task from the cache" in (listed := fleet.command("cache", "list").stdout)
+    assert "note" in listed
     assert "1 result" in fleet.command("cache", "clear").stdout
     assert night() == 1

@@ -167,6 +167,9 @@ def test_a_read_never_gets_what_was_written_only_after_it(night):
 
 
 def test_stages_that_meet_in_files(night, tmp_path):
+    for name in "first", "differs":
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "yesterday.parquet").touch()
     runs = night(
         """
         import dask.dataframe as dd, pandas as pd
@@ -180,11 +183,15 @@ def test_stages_that_meet_in_files(night, tmp_path):
             return frame.assign(value=frame.value * 2)
 
         meta = {"key": "i8", "value": "i8"}
-        dd.from_map(part, range(20), meta=meta).shuffle("key").to_parquet(FOLDER / "first")
+        days = dd.from_map(part, range(20), meta=meta).shuffle("key")
+        days.to_parquet(FOLDER / "first", overwrite=True)
         frame = dd.read_parquet(FOLDER / "first").map_partitions(enrich, meta=meta)
         frame.to_csv(FOLDER / "log.csv", single_file=True, mode="a", index=False, header=False)
+        fewer = dd.from_dict({"key": range(3 - RUN)}, npartitions=3 - RUN)
+        fewer.to_parquet(FOLDER / "differs", overwrite=True)
         lose()
         assert dd.read_csv(FOLDER / "log.csv", header=None)[1].sum().compute() == 38_000
         """
     )
     assert runs == ["enrich"] * 20 + ["part"] * 20
+    assert os.listdir(tmp_path / "differs") == ["part.0.parquet"]

@@ -10,6 +10,9 @@ import os
 from slackwater.protocol.scripts import CHANGES_VARIABLE
 
 NEW, WRITTEN, REMOVED = b"NWR"
+CLEARING = ord(
+    "C"
+)  # until the next such entry, what goes from that folder is older than the script
 
 
 def log_change(kind: int, path: str) -> None:
@@ -24,6 +27,7 @@ class Changes:
         self._home = os.path.realpath(os.path.dirname(self._log)) + "/"
         self._own: set[str] = set()
         self._place = self._removed = 0
+        self._clearing = ""
 
     def read(self) -> int:
         """Returns where in the log the latest removal ends, of anything that is not its own."""
@@ -37,10 +41,12 @@ class Changes:
         return self._removed
 
     def _add(self, kind: int, path: str) -> None:
-        if kind == NEW:
+        if kind == CLEARING:
+            self._clearing = path and path.rstrip("/") + "/"
+        elif kind == NEW:
             self._own.add(path)
             self.touched.add(path)
-        elif path in self._own:
+        elif path in self._own or (self._clearing and f"{path}/".startswith(self._clearing)):
             return
         elif kind == REMOVED:
             self._removed = self._place

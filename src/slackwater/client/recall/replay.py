@@ -9,12 +9,14 @@ import sys
 import threading
 import time
 from collections import Counter
+from functools import partial
 from importlib import import_module
 from typing import Any
 from weakref import WeakKeyDictionary
 
 from xxhash import xxh3_128_hexdigest
 
+from slackwater.client.recall import overwriting
 from slackwater.client.recall.files import FileNotes
 from slackwater.client.recall.modules import Modules, digest_of
 from slackwater.client.recall.values import look_at
@@ -23,6 +25,7 @@ from slackwater.dask_compat.diverting import divert
 from slackwater.protocol.recall import MOST_RECORDED, Notes
 from slackwater.protocol.scripts import CHANGES_VARIABLE, REPLAY_VARIABLE
 from slackwater.system.changes import REMOVED, Changes, log_change
+from slackwater.system.imports import after_import
 from slackwater.system.portable import after_fork
 
 _PICKLE_HEAD = 11  # bytes, which have its length
@@ -42,6 +45,7 @@ class Replay:
         self.set_up: int = 0  # a digest of what it has given its tasks by other ways, in order
         self.left: set[str] = set()  # the paths of the tasks with effects that it has taken over
         self.read: set[str] = set()  # what Dask's readers have opened, and the folders above
+        self.written: set[str] = set()  # the files and folders of Dask's writers
         self.unheld: set[int] = set()  # freed results that it has futures for
         self._classes = Counter[str]()
         home = os.fsencode(os.path.dirname(os.environ[CHANGES_VARIABLE]))
@@ -97,6 +101,7 @@ def _begin() -> Replay | None:
     replay = Replay(*numbers)
     divert(import_module("cloudpickle.cloudpickle")._get_or_create_tracker_id, replay.name_class)
     divert(import_module("dask.hashing").hash_buffer_hex, replay.hash_anywhere)
+    after_import("dask.dataframe.dask_expr.io.parquet", partial(overwriting.install, replay))
     import_module("slackwater.task.effects.script").watch()
     after_fork(lambda: globals().update(current=None))
     return replay
@@ -108,7 +113,12 @@ runs = WeakKeyDictionary[Session, int]()  # a digest of each one's calls of `cli
 
 def records(steps: int) -> bool:
     """Whether this is such a script, and a graph of so many steps is worth naming."""
-    return current is not None and current.named < MOST_RECORDED and steps < 4 * MOST_RECORDED
+    if current is None:
+        return False
+    is_recorded = current.named < MOST_RECORDED and steps < 4 * MOST_RECORDED
+    if (overwrite := overwriting.pending.get()) and not (is_recorded and current.is_looking):
+        overwrite.go_ahead()
+    return is_recorded
 
 
 def note_set_up(value: Any) -> None:

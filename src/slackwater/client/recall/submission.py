@@ -18,7 +18,7 @@ import msgspec
 from msgspec.structs import replace
 
 from slackwater.client.errors import ClusterError
-from slackwater.client.recall import replay
+from slackwater.client.recall import overwriting, replay
 from slackwater.client.recall.files import Files
 from slackwater.client.recall.modules import Modules, digest_of
 from slackwater.client.recall.names import Name, Namer
@@ -130,6 +130,7 @@ class Submission:
                     run.read.clear()
                     replay.note_undoing()
                     self._report_removals()
+                run.written.update(seen.writes)
                 for path in seen.reads:
                     while path not in run.read:
                         run.read.add(path)
@@ -246,11 +247,18 @@ class Submission:
             stack += (new := {key for key in inputs if findings[key][2] in _FREED} - anew)
             anew |= new
         known = self._matched(tasks, findings, anew)
-        # The steps of a write that keeps notes go together.
-        if any(task.options and task.options.opens for task in tasks):
+        # The steps of a write go together if it keeps notes, or clears its folder.
+        overwrite = overwriting.pending.get()
+        if overwrite or any(task.options and task.options.opens for task in tasks):
             writers = {task.key for task in tasks if task.options and task.options.writes}
-            if not writers <= known.keys():
+            is_whole = writers <= known.keys()
+            if overwrite:  # its last task takes all its writers, and the earlier may have had more
+                is_whole &= outputs <= known.keys() and overwrite.clear is not None
+            if writers and not is_whole:
                 known = self._matched(tasks, findings, anew | writers)
+                if overwrite:
+                    overwrite.go_ahead()
+                    self._report_removals()
         return known
 
     def _matched(

@@ -1,0 +1,83 @@
+"""Keeps `to_parquet(overwrite=True)` from undoing what a restarted script would take over.
+
+The first run clears only what is older than the script. A later run puts its clearing off until it
+knows that the write is not the earlier run's.
+"""
+
+from __future__ import annotations
+
+import inspect
+import os
+from collections.abc import Callable
+from contextvars import ContextVar
+from dataclasses import dataclass
+from functools import partial
+from typing import Any, Protocol
+
+from slackwater.dask_compat.diverting import divert
+from slackwater.dask_compat.exchanges.switch import is_on
+from slackwater.system.changes import CLEARING, log_change
+
+
+class Run(Protocol):
+    run: int
+    is_looking: bool
+    written: set[str]
+
+
+@dataclass
+class Overwrite:
+    clear: Callable[[], object] | None = None  # None if there is no folder, or it has been cleared
+
+    def go_ahead(self) -> None:
+        clear, self.clear = self.clear, None
+        if clear:
+            clear()
+
+
+pending: ContextVar[Overwrite | None] = ContextVar("overwrite", default=None)
+
+
+def install(run: Run, module: Any) -> None:
+    divert(module.to_parquet, partial(_to_parquet, run))
+
+
+def _to_parquet(run: Run, original: Any, /, *args: Any, **kwargs: Any) -> Any:
+    from dask.dataframe.io.parquet.arrow import ArrowDatasetEngine
+    from fsspec.utils import stringify_path
+
+    options = inspect.signature(original).bind(*args, **kwargs).arguments
+    is_at_once = options.get("compute", True) and not options.get("compute_kwargs") and is_on()
+    is_plain = is_at_once and not (options.get("filesystem") or options.get("engine"))
+    if not (options.get("overwrite") and is_plain and (run.run == 1 or run.is_looking)):
+        return original(*args, **kwargs)
+    find: Any = ArrowDatasetEngine.extract_filesystem
+    fs, (folder, *_), _, _ = find(
+        stringify_path(options["path"]), None, {}, {}, options.get("storage_options")
+    )
+    if any(f"{each}/".startswith(f"{folder.rstrip('/')}/") for each in run.written):
+        return original(*args, **kwargs)
+    remove, overwrite = fs.rm, Overwrite()
+
+    def clear() -> None:
+        remove(folder, recursive=True)
+        fs.mkdirs(folder, exist_ok=True)
+
+    def in_its_place(path: Any, *more: Any, **named: Any) -> None:
+        if path != folder or pending.get() is not overwrite:
+            remove(path, *more, **named)
+        elif run.run > 1:
+            overwrite.clear = clear
+        else:
+            log_change(CLEARING, os.path.realpath(folder) if os.path.isabs(folder) else folder)
+            try:
+                remove(path, *more, **named)
+            finally:
+                log_change(CLEARING, "")
+
+    entered, fs.rm = pending.set(overwrite), in_its_place
+    try:
+        return original(*args, **kwargs)
+    finally:
+        pending.reset(entered)
+        fs.rm = remove
