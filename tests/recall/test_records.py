@@ -219,5 +219,5 @@ def test_with_a_store_the_oldest_go_past_the_limit_and_the_rest_as_they_expire()
     client.say(clients.Goodbye())
     desk.wait(1)
     assert set(desk.cluster.tasks) == set(keys[1:])
-    desk.wait(5)
+    desk.wait(6)
     assert not desk.cluster.tasks

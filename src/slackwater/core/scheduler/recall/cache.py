@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections import deque
+from collections import OrderedDict
 
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.durable.named import Cache
@@ -14,6 +14,7 @@ from slackwater.protocol.recall import FORM_BYTES, CacheView, Finding, KeptView
 
 MOST_KEPT = 2_000_000  # results of one user
 SLICE = 1_000  # results on their way to the store that are looked at in a tick
+SWEEP_SECONDS, SWEEP_SECONDS_A_ROW = 1.0, 1e-4  # between looks for what has expired
 REASON = "it is cached"
 
 
@@ -25,8 +26,9 @@ class Caching:
         self._engine = engine
         self._durable = durable
         self._named = durable.named
-        self._on_workers: deque[int] = deque()  # kept keys, which may have copies there
+        self._on_workers = OrderedDict[int, None]()  # kept keys, which may have copies there
         self._is_listed = False  # so are those from before a restart
+        self._sweeps_at = 0.0
 
     def find(self, cache: Cache, name: bytes) -> tuple[Result | None, Finding]:
         if (key := cache.keys.get(name)) is None:
@@ -45,7 +47,7 @@ class Caching:
         if not (result.ready or result.kept or (result.task.active and result.refs)):
             return None, Finding.NOT_KEPT
         if key in self._named.kept:
-            self._on_workers.append(key)
+            self._on_workers[key] = None
         return result, Finding.CACHED
 
     def _submitted(self, result: Result) -> float:
@@ -72,16 +74,16 @@ class Caching:
         """A worker's copy goes once the store has it, and nothing else needs it."""
         cluster, deposits = self._cluster, self._engine.storing.deposits
         if not self._is_listed:
-            self._on_workers, self._is_listed = deque(sorted(self._named.kept)), True
+            self._on_workers, self._is_listed = OrderedDict.fromkeys(sorted(self._named.kept)), True
         for _ in range(min(SLICE, len(self._on_workers))):
-            key = self._on_workers.popleft()
+            key, _ = self._on_workers.popitem(last=False)
             result = cluster.result(key) if key in self._named.kept else None
             if result is None or result.is_at_scheduler:
                 continue
             is_idle, is_stored = result.refs == 1, cluster.objects.of(result) is not None
             if is_idle and is_stored and not result.holders:
                 continue
-            self._on_workers.append(key)
+            self._on_workers[key] = None
             if result.holders and (is_idle or not is_stored):
                 deposits.begin(result, next(iter(result.holders)), REASON, drops=is_idle)
 
@@ -97,8 +99,12 @@ class Caching:
             self._keep(job, results)
         for result in finished:
             self._engine.lifecycle.let_go(result)
+        if sweeps := self._cluster.now >= self._sweeps_at:
+            rest = SWEEP_SECONDS + SWEEP_SECONDS_A_ROW * len(self._named.rows)
+            self._sweeps_at = self._cluster.now + rest
         for name, cache in self._named.caches.items():
-            self._trim(self._cluster.users.named(name), cache)
+            if cache.count:
+                self._trim(self._cluster.users.named(name), cache, sweeps)
 
     def _is_worth_keeping(self, result: Result) -> bool:
         cache = self._named.cache_of(result.group.session.user)
@@ -112,19 +118,21 @@ class Caching:
         expires = max(map(self._expiry, results))
         row = StoredCache(job.session.user, job.id, job.name, keys, size, expires)
         self._durable.commit(Shelf.CACHE, keys[0], row)
-        self._on_workers += keys
+        self._on_workers.update(dict.fromkeys(keys))
 
-    def _trim(self, user: User, cache: Cache) -> None:
+    def _trim(self, user: User, cache: Cache, sweeps: bool) -> None:
         """The oldest go first. The cache gives way to work, in the state folder and on workers."""
-        engine, now = self._engine, self._cluster.now
-        rows = [(row, stored) for row, stored in cache.rows.items() if stored.keys]
-        is_stuck = engine.capacity.holds_any_back and bool(engine.storing.deposits.errors())
+        engine, limit = self._engine, self.limit(user)
         is_short = not engine.quota.has_slack(user, 0)
-        for row, stored in rows:
-            is_past = cache.size > self.limit(user) or cache.count > MOST_KEPT or is_short
-            if is_past or stored.expires <= now or (is_stuck and self._is_unstored(stored)):
+        while cache.count and (is_short or cache.size > limit or cache.count > MOST_KEPT):
+            oldest = next(row for row, stored in cache.rows.items() if stored.keys)
+            self._durable.commit(Shelf.CACHE, oldest, None)
+            is_short = False  # its records go only later
+        is_stuck = engine.capacity.holds_any_back and bool(engine.storing.deposits.errors())
+        for row, stored in list(cache.rows.items()) if sweeps else ():
+            has_expired = stored.expires <= self._cluster.now
+            if stored.keys and (has_expired or (is_stuck and self._is_unstored(stored))):
                 self._durable.commit(Shelf.CACHE, row, None)
-                is_short = False  # its records go only later
 
     def _is_unstored(self, stored: StoredCache) -> bool:
         results = self._cluster.results(stored.keys)
