@@ -83,7 +83,7 @@ def program(pick):
     return run
 
 
-def check(monkeypatch, pick, build, cap=None, batch=1 / 4, hops=1):
+def check(monkeypatch, pick, build, cap=None, batch=1 / 4, hops=1, may_unfuse=True):
     """Returns how many times each class of source was run to its end."""
     cap, ended = cap or pick.choice([15_000, 30_000, 60_000]), Counter()
     spooled = pipeline._Pass.spooled
@@ -98,7 +98,7 @@ def check(monkeypatch, pick, build, cap=None, batch=1 / 4, hops=1):
     monkeypatch.setattr(sizes, "BUCKET", 1.0)  # with fewer pieces, which would take long
     monkeypatch.setattr(pipeline._Pass, "spooled", counted)
     monkeypatch.setattr(spool, "SLOW_SECONDS", 0 if hash(pick.getstate()[1]) % 2 else math.inf)
-    if pick.random() < 0.7:  # as when it is computed, and not persisted
+    if pick.random() < 0.7 and may_unfuse:  # as when it is computed, and not persisted
         monkeypatch.setattr(dd.dask_expr._expr, "optimize_blockwise_fusion", lambda expr: expr)
     test_differential.check(build, describe, all_hops=[hops])
     return ended

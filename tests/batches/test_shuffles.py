@@ -60,7 +60,6 @@ def test_a_large_file_feeds_an_exchange(monkeypatch, tmp_path, seed):
     frame = files(tmp_path, pick, 5 if is_plain else pick.choice([2, 3, 5]))
     frame = frame if is_plain else pick.choice(BEFORE)(frame)
     monkeypatch.setattr(shuffles, "_divided", divided := Mock(wraps=shuffles._divided))
-    monkeypatch.setattr(dd.dask_expr._expr, "optimize_blockwise_fusion", lambda expr: expr)
     check(monkeypatch, pick, lambda: EXCHANGES[name](frame), 10_000, hops=1 + seed % 5 % 2)
     assert divided.called or not is_plain
 
@@ -79,6 +78,14 @@ def test_divisions_that_are_out_of_order_are_searched_for_whole_partitions(monke
     assert batch_steps.labels_of(outputs) is None
     monkeypatch.setattr(dd.dask_expr._expr, "optimize_blockwise_fusion", lambda expr: expr)
     check(monkeypatch, pick, lambda: frame.set_index("x"), 10_000)
+
+
+@pytest.mark.parametrize("name", ["shuffle", "index", "merge"])
+def test_a_source_whose_steps_are_fused_is_cut_too(monkeypatch, tmp_path, name):
+    frame = BEFORE[1](files(tmp_path, pick := random.Random(1), 5))
+    monkeypatch.setattr(shuffles, "_divided", divided := Mock(wraps=shuffles._divided))
+    check(monkeypatch, pick, lambda: EXCHANGES[name](frame), 10_000, may_unfuse=False)
+    assert divided.called
 
 
 @pytest.mark.parametrize("name", ["shuffle", "sort", "stages", "split"])

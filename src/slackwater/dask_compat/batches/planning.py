@@ -127,7 +127,7 @@ class Pipelines:
         elif inner := self._fused.get(expr._name):
             members = (each for each in expr.exprs if each._name not in inner._inside)
             tasks = (t for e in members for t in inner._tasks(e, at if e.npartitions > 1 else 0))
-            yield fused(tasks, key)
+            yield fused(tasks, (self.renamed.get(expr._name, expr._name), at))
         elif self._is_changed(expr):
             user, taken = task_of(expr, at), TaskRef((self.renamed[expr.operands[0]._name], at))
             if type(expr) is ToParquetData:
@@ -203,7 +203,7 @@ class Pipelines:
             {key: each for key, each in labels.items() if each is not None},
             {key: each for key, each in cutters.items() if each is not None},
             may_spool=last in self.renamed,
-            is_written=last in self.renamed and type(self._users[last][0]) is ToParquetData,
+            is_written=last in self.renamed and ToParquetData in map(type, self._users[last]),
             light=tuple((each._name, 0) for each in members if type(each) in steps.LIGHT),
             splits=(source._name, 0) if any(map(steps.splits, members)) else None,
         )
@@ -229,6 +229,9 @@ class Pipelines:
         if type(expr) is _expr.Fused:
             own = {e._name for e in expr.dependencies() if self._is_only_for(e, expr)}
             inner = Pipelines(expr.exprs, {e: self._shuffles[e] for e in own & {*self._shuffles}})
+            users, root = self._users[expr._name], expr.exprs[0]._name
+            if len(users) == 1 and users[0]._name in self._sinks and inner._leave_spooled(root):
+                self.renamed[expr._name] = _other_name(expr._name)
             if inner._plans or inner._fused:
                 self._fused[expr._name] = inner
                 self.sides |= inner.sides
@@ -268,6 +271,13 @@ class Pipelines:
             self._tables.add(last._name)
         if may_spool:
             self.renamed[last._name] = _other_name(last._name, self._shuffles.get(expr._name, ""))
+
+    def _leave_spooled(self, name: str) -> bool:
+        """Of a fused expression's last member, whose key is its own affair."""
+        plan = self._plans.get(name)
+        if is_result := bool(plan and [each._name for each in plan.results] == [name]):
+            self.renamed[name] = name
+        return is_result
 
     def _is_only_for(self, expr: Any, user: Any) -> bool:
         return all(each._name == user._name for each in self._users[expr._name])
