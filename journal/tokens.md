@@ -29,6 +29,16 @@ None of these is a matter of speed, so there are few numbers.
 - Another user's upload is last on every task's import path, so it would have run in a kept
   environment at the first optional import. It is now withheld there.
 
+## Under load
+
+With 36 workers, so with link processes, the token was changed and finished three times while a user
+ran 68 rechunks and a submitted script waited. The scheduler was killed once between the two steps, and
+once afterwards. Every answer was right, no worker was lost, and the script then connected with its old
+task's token. A change took 1.6 to 8.3 s, with the starts of both commands.
+
+A mistake: the message with new tokens brought `hmac`, and so 3.5 MiB of OpenSSL, into every task
+process, until `test_the_process_starts_small` showed it.
+
 ## Left
 
 Tasks share their worker's account. An account for each user's line of processes needs those `/proc`
