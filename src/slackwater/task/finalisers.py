@@ -13,7 +13,6 @@ import functools
 import gc
 import io
 import os
-import shutil
 import sys
 import threading
 import warnings
@@ -30,7 +29,7 @@ _REMOVALS = frozenset({"os.remove", "os.rmdir", "os.rename", "os.truncate", "shu
 _REPEATS: dict[str, Callable[[str], object]] = {
     "os.remove": os.remove,
     "os.rmdir": os.rmdir,
-    "shutil.rmtree": shutil.rmtree,
+    "shutil.rmtree": lambda path: sys.modules["shutil"].rmtree(path),
 }
 _OUT_OF_SIGHT = frozenset(
     {"subprocess.Popen", "os.system", "os.posix_spawn", "os.fork", "os.kill", "os.killpg"}

@@ -17,7 +17,6 @@ from __future__ import annotations
 import contextlib
 import ctypes
 import os
-import shutil
 from collections.abc import Iterator
 from contextvars import ContextVar
 from functools import partial, wraps
@@ -129,6 +128,8 @@ class Effects:
         """
         page = self._allowance.page
         if page.has_stand_ins:
+            import shutil  # which would add 0.5 MiB to every task process
+
             folder = Path(os.fsdecode(page.stand_ins))
             for note in folder.glob(".*"):
                 shutil.rmtree(own := folder / note.name.split(".", 2)[2], ignore_errors=True)

@@ -7,7 +7,6 @@ import errno
 import filecmp
 import importlib.util
 import os
-import shutil
 import sys
 from collections.abc import Iterator
 
@@ -207,6 +206,8 @@ class Code:
         self._make_local_directory()
         if not (self._files or self._path):
             return
+        import shutil  # which would add 0.5 MiB to every task process
+
         view = os.path.join(self._folder, str(os.getpid()))
         shutil.rmtree(view, ignore_errors=True)
         own = _own(self._files)
