@@ -3,6 +3,7 @@
 import random
 from unittest.mock import Mock
 
+import dask
 import dask.dataframe as dd
 import numpy as np
 import pandas as pd
@@ -13,6 +14,7 @@ from pandas.io.formats import csvs
 from slackwater.dask_compat.batches import counting, lines, parquet, sizes
 from slackwater.dask_compat.batches import parts as joining
 from slackwater.dask_compat.batches.partitions import Spooled
+from slackwater.dask_compat.exchanges import declaring
 from slackwater.exchange import sharing
 from tests.exchange.test_differential import parts
 from tests.exchange.test_skew import describe
@@ -108,7 +110,8 @@ def test_a_csv_file(monkeypatch, tmp_path, seed):
     monkeypatch.setattr(sizes, "memory_limit", lambda: 10_000)
     monkeypatch.setattr(sizes, "BATCH", 1 / 4)
     (whole,) = parts(lambda: frame, 0)
-    (cut,) = parts(lambda: lines.for_csv(frame), 1)
+    with declaring():
+        (cut,) = dask.compute(*lines.ForCsv(frame).to_delayed(), scheduler="sync")
     monkeypatch.setattr(Spooled, "whole", None)
     with open(tmp_path / "cut.csv", "w", newline="") as file:
         cut.to_csv(file, **options)
@@ -162,6 +165,13 @@ def test_a_client_joins_parts_as_dask_does(monkeypatch, seed):
     got, wanted = joining.concatenated(frames.copy()), _concat(frames)
     assert describe(got) == describe(wanted)
     assert got.ndim == 1 or sharing.by_rows(got) == sharing.by_rows(wanted)
+
+
+def test_a_column_of_several_files_is_written_as_that_many(client, tmp_path):
+    for at in range(4):
+        rows(random.Random(at), 10).to_parquet(tmp_path / f"{at}.parquet")
+    column = dd.read_parquet(tmp_path)[["a"]]
+    assert len(column.to_csv(tmp_path / "*.csv", compute_kwargs={"scheduler": client})) == 4
 
 
 def test_pandas_formats_as_many_cells_together_as_we_think():

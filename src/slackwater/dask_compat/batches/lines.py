@@ -27,10 +27,27 @@ class ToLines(Blockwise):
     operation = staticmethod(as_lines)
 
 
-def for_csv(frame: Any) -> Any:
-    is_pandas = type(frame._meta) in (pd.DataFrame, pd.Series)
-    kind: Any = ToLines
-    return type(frame)(kind(frame.expr)) if is_pandas else frame
+@dataclass(slots=True)
+class ForCsv:
+    """Stands for a frame in Dask's `to_csv`. It adds its step only once that has been optimised.
+
+    Dask fuses the files of a read that has any step after it, and would write fewer.
+    """
+
+    frame: Any
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self.frame, name)
+
+    def optimize(self) -> ForCsv:
+        return ForCsv(self.frame.optimize())
+
+    def to_delayed(self) -> Any:
+        if type(self.frame._meta) not in (pd.DataFrame, pd.Series):
+            return self.frame.to_delayed()
+        frame = self.frame.optimize()
+        kind: Any = ToLines
+        return type(frame)(kind(frame.expr)).to_delayed(optimize_graph=False)
 
 
 @dataclass(slots=True)

@@ -230,7 +230,7 @@ class Pipelines:
             own = {e._name for e in expr.dependencies() if self._is_only_for(e, expr)}
             inner = Pipelines(expr.exprs, {e: self._shuffles[e] for e in own & {*self._shuffles}})
             users, root = self._users[expr._name], expr.exprs[0]._name
-            if len(users) == 1 and users[0]._name in self._sinks and inner._leave_spooled(root):
+            if len(users) == 1 and self._is_sink(users[0]) and inner._leave_spooled(root):
                 self.renamed[expr._name] = _other_name(expr._name)
             if inner._plans or inner._fused:
                 self._fused[expr._name] = inner
@@ -282,10 +282,13 @@ class Pipelines:
     def _is_only_for(self, expr: Any, user: Any) -> bool:
         return all(each._name == user._name for each in self._users[expr._name])
 
+    def _is_sink(self, user: Any) -> bool:
+        return user._name in self._sinks or type(user) is ToLines
+
     def _takes_spooled(self, user: Any, expr: Any, is_read: bool) -> bool:
         if type(user) is ToParquetData:
             return user.engine is ArrowDatasetEngine
-        if user._name in self._sinks or type(user) is ToLines:
+        if self._is_sink(user):
             return True
         is_merged = type(user) is BlockwiseMerge and _has_cutter(user)
         return is_merged and (user.npartitions == expr.npartitions or is_read)

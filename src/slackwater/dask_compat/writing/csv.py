@@ -34,9 +34,9 @@ def _to_csv(original: Any, /, *args: Any, **kwargs: Any) -> Any:
     is_shared = is_single or "a" in options.get("mode", "w")
     if not is_for_us(given["scheduler"] if computes else None):
         return original(*args, **kwargs)
-    from slackwater.dask_compat.batches.lines import for_csv
+    from slackwater.dask_compat.batches.lines import ForCsv
 
-    options["df"] = for_csv(options["df"])
+    options["df"] = ForCsv(options["df"])
     if not is_shared:
         return original(**options)
     files: dict[str, list[_Part]] = {}
