@@ -236,3 +236,16 @@ def test_a_row_that_lacks_its_input_is_named():
 def test_only_the_rows_that_are_needed_are_live():
     topology = Topology({}, [("b", 2)], {}, layer("a", 3) | layer("b", 4, "a"))
     assert [topology.key(each) for each in np.flatnonzero(topology.live)] == [("a", 2), ("b", 2)]
+
+
+@pytest.mark.parametrize("how", ["inner", "left", "right", "leftsemi"])
+@pytest.mark.parametrize("on", ["k", ["k", "y"]])
+def test_a_merge_with_a_table_of_several_partitions_is_folded(how, on, machine, monkeypatch):
+    counts, usual = [], Topology.__init__
+    monkeypatch.setattr(Topology, "__init__", lambda *e: counts.append(len(e[1])) or usual(*e))
+    rows, table = (dd.from_map(part, range(1, n), meta=part(0)) for n in (30, 4))
+    left, right = (table, rows) if how == "right" else (rows, table)
+    merged = left.merge(right, how, on, broadcast=True)
+    (answer,) = machine.run(compiled(machine, merged).batches()).values()
+    pd.testing.assert_frame_equal(answer, merged.compute(scheduler="sync"), check_exact=True)
+    assert max(counts) < 29

@@ -14,15 +14,14 @@ import pandas as pd
 from dask.dataframe.dask_expr._expr import Expr, Fused, Isin, Map, _DelayedExpr
 from dask.dataframe.dask_expr._merge import BlockwiseMerge, BroadcastJoin
 from dask.dataframe.dask_expr._shuffle import AssignPartitioningIndex
-from dask.dataframe.multi import _merge_chunk_wrapper, _split_partition
 from dask.task_spec import DataNode, Task, TaskRef
 from dask.tokenize import tokenize
 
 from slackwater.dask_compat.expansion.frames import uniform
 from slackwater.dask_compat.lookups import labels, merging, series
+from slackwater.dask_compat.lookups.broadcasts import broadcast_layer
 from slackwater.dask_compat.lookups.exprs import Constant, changed, new
 from slackwater.dask_compat.lookups.sifting import sifted_sides
-from slackwater.dask_compat.private import convert_legacy_task
 from slackwater.exchange.index import LEFT, RIGHT
 
 Layer = dict[Hashable, Any]
@@ -109,23 +108,8 @@ def _broadcast(join: Any) -> Any:
     if not merging.can_be_table(table, join.kwargs):
         return join
     indexes = _index_of((join.left, join.right)[table], table, join.kwargs)
-    layer = partial(_with_indexes, join, table, indexes._name)
+    layer = partial(broadcast_layer, join, table, indexes._name)
     return changed(join, [*join.operands, indexes], _layer=layer)
-
-
-def _with_indexes(join: Any, table: int, indexes: str) -> Layer:
-    """Dask has a task for each pair of partitions, so no task needs all of the table."""
-    layer: Layer = join._layer()
-    for key, call in layer.items():
-        if call[0] is _split_partition:
-            layer[key] = labels.split_partition, *call[1:]
-        elif call[1] is _merge_chunk_wrapper:
-            sides, options = call[2:]
-            keys = {each[1] if callable(each[0]) else each for each in sides}
-            left, right = (convert_legacy_task(None, each, keys) for each in sides)
-            index = TaskRef((indexes, sides[table][1]))
-            layer[key] = Task(key, merging.merge, left, right, index, table=table, **options)
-    return layer
 
 
 def _index_of(frame: Any, side: int, options: dict[str, Any]) -> Any:
