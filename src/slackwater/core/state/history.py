@@ -12,6 +12,7 @@ import msgspec
 from slackwater.core.state.records import Batch, Result, Session
 from slackwater.core.state.stored import Row as Row
 from slackwater.core.state.stored import Shelf as Shelf
+from slackwater.core.state.stored import facts_row
 from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Ack, Answer, ToClient
 
@@ -136,7 +137,7 @@ class History:
         rows: list[Row] = [
             (Shelf.BATCH, key, blob) for key, blob in self._batches.items() if key not in dead
         ]
-        rows += [(Shelf.FACTS, batch.key, encode(facts)) for batch, facts in self._facts.items()]
+        rows += [(Shelf.FACTS, batch.key, facts_row(f)) for batch, f in self._facts.items()]
         for (shelf, name), value in self._values.items():
             rows.append((shelf, name, None))
             if value is not None:

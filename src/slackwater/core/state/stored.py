@@ -8,6 +8,7 @@ a step in `former.state`. Which workers hold a result is never written.
 from __future__ import annotations
 
 from collections.abc import Sequence
+from collections.abc import Sequence
 from enum import IntEnum
 from typing import Any, NamedTuple, cast
 
@@ -26,7 +27,7 @@ from slackwater.protocol.views import GroupReport, JobError
 
 Row = tuple[int, int, bytes | None]
 
-LEAST_COMPRESSED = 64  # tasks of a batch
+LEAST_COMPRESSED = 64  # tasks or facts of a row
 _BYTES = b"\xc4\xc5\xc6"  # how msgpack's bytes begin
 _BLOCK = Decoder(memoryview)
 
@@ -353,13 +354,27 @@ _DECODERS: dict[int, Decoder[Any]] = {
 def decode(shelf: int, name: int, blob: bytes | None) -> Record:
     if blob is None:
         return Record(shelf, name, None)
-    value = _DECODERS[shelf].decode(blob)
-    if shelf == Shelf.BATCH and memoryview(value.tasks)[0] in _BYTES:
-        value.tasks = Raw(lz4.block.decompress(_BLOCK.decode(value.tasks)))
+    value = _DECODERS[shelf].decode(_expanded(blob) if shelf == Shelf.FACTS else blob)
+    if shelf == Shelf.BATCH:
+        value.tasks = Raw(_expanded(value.tasks))
     return Record(shelf, name, value, len(blob))
 
 
 def batch_row(submit: Submit, tasks: Raw, count: int) -> bytes:
-    """Similar tasks have most of their bytes in common, so many are stored as an LZ4 block."""
-    stored: Any = lz4.block.compress(tasks) if count >= LEAST_COMPRESSED else tasks
-    return encode(replace(submit, tasks=stored, kit=b""))
+    return encode(replace(submit, tasks=_compressed(tasks, count), kit=b""))
+
+
+def facts_row(facts: Sequence[object]) -> bytes:
+    return encode(_compressed(Raw(encode(facts)), len(facts)))
+
+
+def _compressed(items: Raw, count: int) -> Any:
+    """Many similar items are stored as bytes. LZ4 leaves a pattern for each, which a second
+    pass takes to a third."""
+    return lz4.block.compress(lz4.block.compress(items)) if count >= LEAST_COMPRESSED else items
+
+
+def _expanded(stored: Any) -> Any:
+    if not len(stored) or memoryview(stored)[0] not in _BYTES:
+        return stored
+    return lz4.block.decompress(lz4.block.decompress(_BLOCK.decode(stored)))
