@@ -381,12 +381,13 @@ class Engine:
             self.storing.cycle(self.capacity.holds_any_back)
         self.capacity.cycle(elapsed)
         self.environments.tick()
-        if cluster.now - self._placed >= cluster.linger:  # it has no news any sooner
+        if cluster.now - self._placed >= 2 * cluster.linger:  # it has little news any sooner
             self._placed = cluster.now
             self.placement.tick()
         remake_awaited(cluster, self.lifecycle)
         is_at_rest = not (self.accounts.any_running or self.manager.has_news)
-        if is_at_rest and cluster.now < self._rested + REST_SECONDS_A_WORKER * len(cluster.workers):
+        rest = REST_SECONDS_A_WORKER * len(cluster.workers) if is_at_rest else cluster.linger
+        if cluster.now < self._rested + rest:
             return
         self._rested = cluster.now
         sample = islice(cluster.workers.values(), SAMPLED_RATES)

@@ -246,10 +246,11 @@ class Exchanges:
             if cluster.now < exchange.rests_until:
                 continue
             is_due = _has_news(exchange)
-            yield from self._states.chores.spend(1 + is_due * exchange.task.degree // BLOCKS_A_TASK)
+            suspects = exchange.sources.among(unsound) if exchange.sources and unsound else set()
+            blocks = exchange.task.degree if is_due or suspects else 0
+            yield from self._states.chores.spend(1 + blocks // BLOCKS_A_TASK)
             if self._open.get(key) is not exchange:
                 continue
-            suspects = exchange.sources.among(unsound) if exchange.sources and unsound else set()
             if is_due or any(each.unreachable for each in suspects):
                 self._review(exchange)
             elif exchange.sources and suspects:
