@@ -2,13 +2,16 @@
 
 from array import array
 from itertools import accumulate
+from random import Random
 
 import pytest
 from core.graph_rig import Rig, sent, state
 from core.node import CHECKSUM, Node
 
 from slackwater.config.limits import MIB
+from slackwater.core.scheduler.tasks import exchanges
 from slackwater.core.worker import effects, events
+from slackwater.exchange.blocks import filled_sections
 from slackwater.protocol import workers as link
 from slackwater.protocol.exchanges import (
     NOWHERE,
@@ -270,3 +273,22 @@ def test_second_copies_come_only_as_fast_as_the_disk_makes_room():
             assert not node.health.paused
         node.finish_writes()
     assert fetched == 60
+
+
+def test_exchanges_are_measured_a_few_at_a_time_but_none_waits_for_a_silent_holder(monkeypatch):
+    monkeypatch.setattr(exchanges, "MEASURED_AT_ONCE", 3)
+    rig = Exchange(is_measured=False)
+    holder = rig.cluster.workers["a"]
+    second, third = (rig.submit(rig.made(on="a"), sections=[0, 1, 2]) for _ in range(2))
+    assert not sent(holder, MeasureSections)
+    rig.pass_time(0.25)
+    assert [each.exchange for each in sent(holder, MeasureSections)] == [second.key]
+    rig.answer("a")
+    assert second.ready and [each.exchange for each in sent(holder, MeasureSections)] == [third.key]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_the_filled_sections_are_those_with_any_size(seed):
+    choices = [1, 256, 1 << 24, 1 << 56, *[0] * (seed % 2)]
+    sizes = Random(seed).choices(choices, k=seed + 1)
+    assert list(filled_sections(array("Q", accumulate(sizes)).tobytes())) == list(map(bool, sizes))

@@ -423,3 +423,14 @@ def test_thieves_that_lack_a_hot_input_do_not_keep_its_holders_from_stealing():
     scene.cluster.record(table, thief := list(scene.placement._backlogs.idle)[-1], 2)
     scene.steal()
     assert {each.worker for each in reads} == {scene.workers[0], thief}
+
+
+def test_a_lost_workers_task_goes_to_the_youngest_idle_worker():
+    scene = Scene(workers=4)
+    (task,) = scene.ready(scene.task())
+    oldest = task.worker
+    task.sent_to = oldest.process = 7
+    scene.placement.remove(task)
+    oldest.alive = oldest.open = False
+    scene.placement.closed(oldest)
+    assert scene.ready(task)[0].worker is scene.workers[-1]

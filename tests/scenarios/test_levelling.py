@@ -3,7 +3,7 @@
 from functools import partial
 
 from benchmarks.placement import PACE
-from simulator import Faults, World, shapes
+from simulator import Faults, World, fleet_lake, shapes
 from slackwater.config.limits import GIB, MIB
 from slackwater.core.scheduler.placement.levelling import Levelling
 
@@ -27,3 +27,10 @@ def test_its_backlog_moves_while_the_others_are_still_busy(monkeypatch):
     levelled = second_phase()
     monkeypatch.setattr(Levelling, "tick", lambda _: None)
     assert levelled < 0.96 * second_phase()
+
+
+def test_a_machine_gives_large_parts_though_each_of_its_workers_has_few(monkeypatch):
+    monkeypatch.setattr(fleet_lake, "DRIFT", 0.3)
+    levelled = fleet_lake.run_night(machines=3)
+    monkeypatch.setattr(Levelling, "tick", lambda _: None)
+    assert levelled.scored < 0.98 * fleet_lake.run_night(machines=3).scored
