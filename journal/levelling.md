@@ -29,3 +29,5 @@ With links of 250 MB/s it went from 12.3 s to 10.7. With even machines, or one t
 
 It has not been run on real machines. The real night also had 8 s of tail in its first phase, which a slow CPU does not cause in the simulator:
 that machine just takes fewer parts. One real machine waited for its disk 20 to 40% of the time around then, which is the next thing to look at.
+
+It has since been made [to count by machine](tails.md).
