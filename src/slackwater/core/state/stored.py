@@ -8,7 +8,6 @@ a step in `former.state`. Which workers hold a result is never written.
 from __future__ import annotations
 
 from collections.abc import Sequence
-from collections.abc import Sequence
 from enum import IntEnum
 from typing import Any, NamedTuple, cast
 
