@@ -14,7 +14,7 @@ from dask.dataframe.io.csv import text_blocks_to_pandas
 
 from slackwater.dask_compat.batches import sizes, texts
 from tests.batches import programs
-from tests.exchange.test_differential import check, describe_frame
+from tests.exchange.test_differential import check, describe_frame, parts
 
 
 def test_an_empty_partition_whose_categories_are_too_large(monkeypatch):
@@ -83,3 +83,31 @@ def test_blocks_of_text_that_are_in_memory_already():
         return text_blocks_to_pandas(pd.read_csv, blocks, b"n\n", head, {}) + 1
 
     check(build, describe_frame, all_hops=[1])
+
+
+def test_levels_of_totals_that_fit_one_batch_are_in_the_order_of_their_rows(monkeypatch):
+    rows = pd.DataFrame({"k": np.arange(30)[::-1], "j": [2, 1, 3] * 10, "x": 1.0})
+
+    def build():
+        frame = programs.from_frames(random.Random(0), [rows] * 30)
+        return frame.groupby(["k", "j"]).agg({"x": "mean"}, split_out=2)
+
+    assert programs.check(monkeypatch, random.Random(0), build, cap=30_000)["_Totals"]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/batches-change-the-spacing-of-labels.md",
+)
+def test_a_level_of_even_times_gains_no_freq(tmp_path, monkeypatch):
+    times = pd.to_timedelta(np.random.default_rng(0).integers(0, 400, 3000), "us")
+    rows = pd.DataFrame({"k": times, "j": 1, "x": 1.0}).set_index(["k", "j"])
+    rows.to_parquet(tmp_path / "a.parquet")
+
+    def build():
+        return dd.read_parquet(tmp_path) + 1
+
+    monkeypatch.setattr(sizes, "memory_limit", lambda: 30_000)
+    got, wanted = (parts(build, hops)[0].index.levels[0] for hops in (1, 0))
+    assert got.freq == wanted.freq
