@@ -166,6 +166,35 @@ def test_a_read_never_gets_what_was_written_only_after_it(night):
     )
 
 
+def test_a_folder_that_is_written_and_read_in_turns_is_written_again(night):
+    night(
+        """
+        import dask.bag as db
+
+        for text in "first", "later":
+            client.submit(lambda at: (at / "part").write_text(text), FOLDER).result()
+            assert db.read_text(str(FOLDER / "part"), blocksize=100).compute() == [text]
+        lose()
+        """
+    )
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/restarted-writer-misses-a-grown-input.md",
+)
+def test_a_task_with_effects_runs_again_if_its_input_has_grown(night):
+    night(
+        """
+        append(FOLDER / "input", "row")
+        client.submit(shutil.copy, FOLDER / "input", FOLDER / "copy").result()
+        lose()
+        assert (FOLDER / "copy").read_text() == "row row "
+        """
+    )
+
+
 def test_stages_that_meet_in_files(night, tmp_path):
     for name in "first", "differs":
         (tmp_path / name).mkdir()

@@ -66,6 +66,7 @@ class FileNotes:
         self._first = {path: rest for path, *rest in _NOTE.iter_unpack(stored)}
         self._inherited = set(self._first)
         self.overwritten: set[str] = set()  # made during an earlier run, read there, and changed
+        self.has_reread = False  # this run has read two versions of such a file
         self._began = began
         self._unsent: list[bytes] = []
         self._tails = 0
@@ -81,6 +82,22 @@ class FileNotes:
         self._unsent.append(_NOTE.pack(digest_of(label), value, 0, 0))
         return value
 
+    def listed(self, path: str, version: object) -> None:
+        """An object that is read. Its task's name has its version, and its age is not known."""
+        name, digest = digest_of(path), digest_of(version)
+        if (first := self._first.get(name)) and first[0] and first[0] != digest:
+            self._note_overwritten(path, name)
+        if first[0] != digest if first else len(self._first) < MOST_NOTES:
+            self._inherited.discard(name)
+            self._first[name] = [digest, 0, _MADE]
+            self._unsent.append(_NOTE.pack(name, digest, 0, _MADE))
+
+    def _note_overwritten(self, path: str, name: int) -> None:
+        if name in self._inherited:
+            self.overwritten.add(path)
+        else:
+            self.has_reread = True
+
     def version(self, path: str, is_read: bool) -> int:
         """`is_read` says that one of Dask's readers opens it."""
         (version, size), name = _version(path), digest_of(path)
@@ -92,8 +109,8 @@ class FileNotes:
             if not (was and version) or (may_have_grown and _tail(path, length) == tail):
                 self.doubted.add(path)
                 return was
-            if tail == _MADE and name in self._inherited:
-                self.overwritten.add(path)
+            if tail == _MADE:
+                self._note_overwritten(path, name)
         if first or ((version or "/" in path) and len(self._first) < MOST_NOTES):
             self._tails += (has_tail := bool(version) and not is_read)
             tail = _tail(path, size) if has_tail and self._tails <= MOST_TAILS else -1
@@ -110,7 +127,7 @@ class Files:
 
     def __init__(self, notes: FileNotes | None, opens_folders: bool) -> None:
         self._version = notes.version if notes else lambda path, _: _version(path)[0]
-        self._opens_folders = opens_folders
+        self._notes, self._opens_folders = notes, opens_folders
         self._listings: dict[tuple[int, str, bool], dict[str, Any]] = {}
         self._folders: dict[str, int] = {}
 
@@ -131,6 +148,9 @@ class Files:
         return hash(tuple(stamps)) if stamps else 0
 
     def _local(self, seen: Seen) -> int:
+        if self._notes:
+            for listed in seen.listed:
+                self._notes.listed(*listed)
         stamps = [self._version(each, False) for each in seen.paths]
         stamps += (self._version(each, True) for each in (() if seen.is_listed else seen.reads))
         for system, root in seen.trees:

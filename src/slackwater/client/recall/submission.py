@@ -138,9 +138,16 @@ class Submission:
 
     def _refuse_later_files(self, run: Replay) -> None:
         """Their writers were taken over, but what those wrote has since been replaced."""
-        while self._notes and self._notes.overwritten:
-            path = self._notes.overwritten.pop()
-            if not run.left.isdisjoint(map(str, (path, *PurePath(path).parents))):
+        if self._notes and self._notes.has_reread:  # so the next run must write both again
+            self._notes.has_reread = False
+            replay.note_undoing()
+            self._report_removals()
+        if not (self._notes and self._notes.overwritten):
+            return
+        paths, self._notes.overwritten = self._notes.overwritten, set()
+        named = {each.removeprefix("s3://").rstrip("/") for each in run.left}
+        for path in sorted(paths):
+            if not named.isdisjoint(map(str, (path, *PurePath(path).parents))):
                 raise ClusterError(
                     f"this script can't go on from its earlier run, which wrote over {path} after "
                     "it had read it. Submit it again, and write each version to a new place"

@@ -52,6 +52,7 @@ class Seen:
     trees: list[tuple[Any, str]] = field(default_factory=list)  # whole folders, with their systems
     writes: list[str] = field(default_factory=list)  # the files or folders of Dask's writers
     system: Any = None  # fsspec's, that it reads through
+    listed: list[tuple[str, Any]] = field(default_factory=list)  # on S3, with sizes and ETags
     is_listed: bool = False
     is_nameless: bool = False
     inputs: list[int] = field(default_factory=list)  # of a subgraph, in the order of their use
@@ -70,6 +71,7 @@ class Seen:
         self.trees += other.trees
         self.writes += other.writes
         self.system = self.system or other.system
+        self.listed += other.listed
         self.is_listed |= other.is_listed
         self.is_nameless |= other.is_nameless
 
@@ -104,6 +106,13 @@ def look_at(value: Any, modules: Modules) -> Seen:
     if _READER in strings:
         seen.reads += (each for each in seen.paths if "/" in each)
         seen.is_listed = _LISTED in strings
+        for part in (value if type(value) is list else [value]) if seen.is_listed else ():
+            pieces = (
+                e
+                for e in (part if type(part) is list else [part])
+                if type(e) is dict and _LISTED in e
+            )
+            seen.listed += ((each[_READER][0], each[_LISTED][:2]) for each in pieces)
     if seen.reads or seen.writes:
         seen.paths = [each for each in seen.paths if each not in (*seen.reads, *seen.writes)]
     if seen.writes:
@@ -175,7 +184,9 @@ class _Reducer:
             seen.system = seen.system or value
         elif ("fsspec", "OpenFile") in names:
             (seen.reads if "r" in value.mode else seen.writes).append(value.path)
-            seen.is_listed |= hasattr(value, _LISTED)
+            if hasattr(value, _LISTED):
+                seen.is_listed = True
+                seen.listed.append((value.path, value.listed))
         elif ("dask", "FragmentWrapper") in names:
             from fsspec.implementations.arrow import ArrowFSWrapper
 

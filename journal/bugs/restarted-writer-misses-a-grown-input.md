@@ -1,0 +1,9 @@
+# A restarted script does not repeat a task with side effects whose input file has grown
+
+Status: open
+
+- **Found by:** reading the rule for files that change between a script's runs
+- **Showed as:** A task copies one file to another, and rows are then added to the first. The script's next run takes the task over, so the copy lacks those rows, as it would have had the script never been lost.
+- **Cause:** The client can't tell a file that a task added to, such as its log, from one that it only read. Repeating the task in both cases would add every row twice. Dask's readers are not affected, nor tasks without side effects.
+- **Fix:** None yet. Next: have the worker report the files that a marked task read, which the gate already lists. Until then, pass the input's size as an argument.
+- **Test:** `tests/recall/test_restarts.py::test_a_task_with_effects_runs_again_if_its_input_has_grown`
