@@ -71,7 +71,24 @@ Its script's worker, one of four, was killed at four moments, once together with
 time the answer was right, and only 0, 4, 6 and 18 of the first reads ran again, for blocks that
 the dead worker had held.
 
-COST
+The costs below are single runs of `benchmarks/reuse.py` and its like, on four cores of a busy
+machine, so they show only the order of things. Naming takes 16 µs for a task of a `map`, 36 µs for
+an array's block and 48 µs for a Parquet partition.
+
+| Client's CPU time to submit | Plain | Cached, all misses | Cached, all hits |
+|---|---|---|---|
+| 50,000 files | 1.8 s | 4.2 s | 3.9 s |
+| 300,000 files | 18 s | 45 s | 36 s |
+
+| A script that is never lost | `--restarts 0` | `--restarts 1` |
+|---|---|---|
+| A join | 7.3 s | 8.6 s |
+| 20,000 tiny blocks | 16 s | 27 s |
+| 30,000 empty tasks | 11.5 s | 19 s |
+| 1,000 round trips | 21 s | 20 s |
+
+The aim was a cost of under 3% for such a script. Tiny tasks miss that by far, and the join needs
+measuring on a quiet machine. Nothing is named without restarts or `cache`.
 
 ## Not done
 

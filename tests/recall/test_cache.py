@@ -1,5 +1,6 @@
 """`dask.annotate(cache=...)` on a cluster with a store."""
 
+import json
 import os
 
 import dask
@@ -138,6 +139,8 @@ def test_results_outlast_every_process_until_they_are_cleared(fleet, runs):
     watcher = fleet.start(1, f"--store={store}")
     assert night() == 1
     eventually(lambda: watcher.ask("status")["store"]["results"] == 1)
+    (listed,) = json.loads(fleet.command("cache", "list", "--json").stdout)
+    assert [each["results"] for each in listed["kept"]] == [1]
     fleet.stop("w0")
     fleet.restart("scheduler")
     fleet.worker("w1")

@@ -137,7 +137,9 @@ def test_nothing_is_taken_over_once_a_new_task_has_had_an_effect(desk):
     _, second = next_run(desk, script)
     found(second, name("write"), script=script, run=2)
     finish(desk, submit(second, "write", script=script, run=2), b"x", had_effect=True)
-    assert found(second, name("read"), script=script, run=2) == [(0, Finding.NEW)]
+    new, repeated = (second.ask("recall", step=look([name(e)], script, 2)) for e in ("x", "read"))
+    assert findings(repeated) == [(0, Finding.NEW)]
+    assert "side effects" in repeated.value["why"] and not new.value.get("why")
 
 
 def test_a_scripts_records_go_with_it_and_are_no_one_elses(desk, monkeypatch):
@@ -209,6 +211,15 @@ def test_each_miss_has_its_reason(desk):
     assert reason("a") == Finding.CLEARED
 
 
+def test_a_result_is_found_up_to_the_moment_that_it_expires(desk):
+    expiry = desk.now + CACHED.cache
+    finish(desk, key := submit(desk.ann, "a", options=CACHED))
+    desk.now = expiry - 0.001
+    assert found(desk.ann, name("a")) == [(key, Finding.CACHED)]
+    desk.now = expiry
+    assert found(desk.ann, name("a")) == [(0, Finding.EXPIRED)]
+
+
 def test_with_a_store_the_oldest_go_past_the_limit_and_the_rest_as_they_expire():
     desk = Desk(store="/store", cache_per_user=20_000)
     desk.worker("w", slots=8)
@@ -219,5 +230,5 @@ def test_with_a_store_the_oldest_go_past_the_limit_and_the_rest_as_they_expire()
     client.say(clients.Goodbye())
     desk.wait(1)
     assert set(desk.cluster.tasks) == set(keys[1:])
-    desk.wait(6)
+    desk.wait(5)
     assert not desk.cluster.tasks

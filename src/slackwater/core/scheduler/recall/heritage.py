@@ -28,6 +28,7 @@ class Index:
     first: dict[bytes, Entry] = field(default_factory=dict)  # by name
     further: dict[bytes, list[Entry]] = field(default_factory=dict)
     left: int = 0  # their number, less the names that this run has looked for
+    effects: set[int] = field(default_factory=set)  # finished, and not yet taken over
     askers: dict[Session, None] = field(default_factory=dict)
 
     @property
@@ -114,8 +115,10 @@ class Heritage:
         batches = [each for each in record.batches.values() if each.run < run] if record else []
         for count, named in enumerate(sorted(batches, key=lambda each: (each.at, each.batch.key))):
             for task, name, basis in self._named.tasks_in(named):
-                if self.finding(script, task) is not None:
+                if (finding := self.finding(script, task)) is not None:
                     index.left += 1
+                    if finding is Finding.HAD_EFFECT:
+                        index.effects.add(task.key)
                     if index.first.setdefault(name, entry := (task.key, basis)) is not entry:
                         index.further.setdefault(name, []).append(entry)
             if len(named.batch.keys) > 100 or count % 100 == 99:

@@ -85,13 +85,15 @@ class Recall:
         claim.since, claim.wanted = self._cluster.now, wanted
         is_outdated = index is not None and index.is_outdated
         cache, findings = self._durable.named.cache_of(asker.user), bytearray()
-        repeats = array("I", look.repeats)
+        repeats, is_repeating = array("I", look.repeats), False
         for at, name in enumerate(names):
             if at % SLICE == SLICE - 1:
                 yield
             if self._claims.get((asker, look.number)) is not claim:
                 raise OrderFailed("that submission has been given up")
-            entry = index.find(name, repeats[at]) if index and not is_outdated else None
+            entry = index.find(name, repeats[at]) if index else None
+            if entry and is_outdated:
+                entry, is_repeating = None, True
             task = self._cluster.tasks.get(entry[0]) if entry else None
             if entry and task and (finding := self.heritage.finding(look.script, task)) is not None:
                 claim.inherited.append(task.key)
@@ -105,7 +107,8 @@ class Recall:
             findings += FOUND.pack(result.key if result else 0, 0, finding)
         if index is None:
             return steps.Found(bytes(findings))
-        why = OUTDATED if is_outdated and index.left > 0 else ""
+        why = OUTDATED if is_outdated and (is_repeating or index.effects) else ""
+        index.effects.difference_update(claim.inherited)
         index.left -= len(claim.inherited)
         return steps.Found(bytes(findings), is_outdated or index.left <= 0, why)
 
