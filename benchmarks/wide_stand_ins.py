@@ -7,6 +7,7 @@ from array import array
 from collections.abc import MutableSequence
 from typing import Any
 
+from msgspec.structs import replace
 from stand_ins import Fleet, StandIn
 
 from slackwater.config.limits import GIB, MIB
@@ -20,7 +21,7 @@ COUNTERS = 1 << 24  # of one client's keys. All users run the same job, so their
 # What a task makes, by the words in its group's name. An exchange's kind is its number of sections.
 PART, TINY, REGROUPED, WRITTEN = 0, -1, -2, -3
 KINDS = {"regroup": REGROUPED, "toparquetdata": WRITTEN}
-KINDS |= dict.fromkeys(["toparquet", "pack-inputs", "summary", "survey", "finalize"], TINY)
+KINDS |= dict.fromkeys(["toparquet", "pack-inputs", "summary", "survey", "lookup_index"], TINY)
 NOTHING = serialize([])  # as Dask's writer returns
 
 
@@ -76,6 +77,8 @@ class WideStandIn(StandIn):
             match message:
                 case link.Run(outline=True):
                     answers.append(link.Describe(message.key))
+                case link.Run() if self.fleet.kinds[message.key % COUNTERS] == TINY:
+                    usual.append(replace(message, steps=0))  # so that it takes no time
                 case exchanges.Assemble():
                     usual.append(link.Source(message.key, None))
                 case exchanges.MeasureSections():
