@@ -98,6 +98,7 @@ Single runs on four cores of a busy machine. Times are the client's CPU seconds,
 | Folded array layers | `map_overlap` and `to_zarr`, 18,000 chunks | 1.0 + 1.9, 207 MiB | 0.8 + 0.5, 138 MiB |
 | Folded takes | A climatology of 18,000 chunks | 0.8 to build, 1.7 + 0.5, 118 MiB | 0.1, 1.2 + 0.6, 41 MiB |
 | A frame's delayed values share its folded layers | A group-by of 12,000 persisted partitions, then `to_delayed` | 2.5, under a profiler | 1.6 under one, and 0.95 without |
+| A merge with an indexed table of several partitions | 6,000 files, and a table of 4 | 1.7 + 0.3, 102 MiB | 0.2 + 0.1, 32 MiB |
 | Slices are chosen with arrays | The same, and the anomaly | 33 and 265 µs a chunk in that pass | 8 and 90 |
 
 ## What went wrong
@@ -113,6 +114,8 @@ Single runs on four cores of a busy machine. Times are the client's CPU seconds,
 
 ## What limits the rest
 
+[The wide night](wide-night.md) has what was done about the following, and later figures.
+
 **The scheduler does.** It spent 182 of the join's 194 s, about 200 µs for each task and its sections. Taking in batches is under a
 tenth of that, so storing rows as templates there would gain little.
 
@@ -127,8 +130,7 @@ tenth of that, so storing rows as templates there would gain little.
 - **Most of the state folder** is written as tasks finish: checksums, and the small results that are kept.
 
 In the client, a file's 90 µs is about a fifth the search for files that are both read and written, and half casting and sending.
-These are still made task by task, at 0.3 to 0.8 ms a file: the writers of `to_csv` and `to_json`, `read_json`, a merge with a
-table of several partitions, a shuffle of unknown categories, and Arrow's reader when Dask joins its files. So are an array's slices, concatenations,
+These are still made task by task, at 0.3 to 0.8 ms a file: the writers of `to_csv` and `to_json`, `read_json`, a shuffle of unknown categories, and Arrow's reader when Dask joins its files. So are an array's slices, concatenations,
 rechunks and random blocks, which Dask writes out as the job is built. They are most of the overlap's 4.5 s. Moulds
 remain for those, and for `map`, `delayed` and plain graphs.
 

@@ -84,4 +84,4 @@ In order of seconds: the two tails (36), the gathers of many small pieces (20), 
 while 2,000 workers report (about 10), and the broadcast (8). With all of those gone the night would take
 about 45 s, which is the workers' own 39 and the start. Twice the limit needs less CPU for each file too.
 
-Tiny fetches [now open more links](many-small-inputs.md). That has not been timed on the fleet.
+The first tail turned out to be [reads that nobody stole](tails.md). Tiny fetches [now open more links](many-small-inputs.md). That has not been timed on the fleet.

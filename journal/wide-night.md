@@ -6,7 +6,25 @@ scheduler 1.7 GB for 1, with a stall of 3.5 s for 0.5. Nobody had lost a worker 
 `python benchmarks/wide_night.py` runs it on a real client and scheduler, and 2,000 stand-ins of 8 slots whose tasks take no time.
 The clock starts before the listing. Its writers return what Dask's do, and declare intents, where the earlier stand-ins returned 512 bytes.
 
-RESULTS
+## Results
+
+One run each, on an AMD EPYC. The two joins ran side by side, on 16 quiet cores each. "Before" is the earlier measurement, with other stand-ins, so the two were not timed in turn.
+
+| 300,000 files of 50 columns | Before | Goal | Now | With 20 workers lost in the second hop |
+|---|---|---|---|---|
+| Seconds to the end, with the listing | | 150 | **184** | 190 |
+| Without it | 194 | | 167 | 173 |
+| The scheduler's CPU seconds | 182 | | 162 | 167 |
+| Its memory, MiB | About 1,700 | 1,000 | 947 | 968 |
+| Its journal, bytes a file | 1,130, about half of it the stand-ins' results | 500 | 251 | 263 |
+| Its longest stall, seconds | 3.5 | 0.5 | **1.45** | **1.36** |
+| Seconds for a small job beside it: median, 99th percentile | | | 0.13, 0.62 | 0.14, 0.83 |
+
+The client spends 55 µs on listing a file, and 85 on sending it. The loss cost 48,000 steps, or 15,000 runs on 919,000.
+BUSY
+
+With 100 users of 30,000 files each and no join, two million of the three million tasks had run after 222 s, when the run was cut off. That is 9,000 to 12,000 a second, and the scheduler
+had 1.7 GB. Their small jobs' times were lost with it.
 
 ## Directories
 
@@ -47,7 +65,7 @@ Shares of the scheduler's time are from profiles on four busy cores. Bytes are w
 
 ## What stands in the way
 
-- **The profile is flat.** A run costs about 100 µs with its sections. Placing takes 13%, workers' reports 25%, intake 10% and the cycle 18%.
+- **The profile is flat.** A run of the first hop costs about 100 µs, and an output 280. Placing takes 13%, workers' reports 25%, intake 10% and the cycle 18%.
   Sending an output's `Assemble` with its run would save the `Locate`, which is 5%.
 - **The first writer to finish marks its whole lineage** as built on, in one turn: 0.2 to 0.35 s here, so about a second with a million files.
   To slice that, everything that reads the mark or forgets a task would have to finish the walk first.
