@@ -21,7 +21,8 @@ One run each, on an AMD EPYC. The two joins ran side by side, on 16 quiet cores 
 | Seconds for a small job beside it: median, 99th percentile | | | 0.13, 0.62 | 0.14, 0.83 |
 
 The client spends 55 µs on listing a file, and 85 on sending it. The loss cost 48,000 steps, or 15,000 runs on 919,000.
-BUSY
+With tasks of 20 s a step, nine slots in ten were busy after **34 s**, for a goal of 30. The listing took 14. That is an upper bound: the stand-ins
+also took 20 s to index the table of 100 rows, so the fleet waited for the other side's sources. That index had 64 MiB in all these runs. It is now tiny and takes no time.
 
 With 100 users of 30,000 files each and no join, two million of the three million tasks had run after 222 s, when the run was cut off. That is 9,000 to 12,000 a second, and the scheduler
 had 1.7 GB. Their small jobs' times were lost with it.
