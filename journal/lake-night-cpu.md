@@ -15,6 +15,24 @@ In turn, on a quiet machine, with each task timed. Every row was right, and no w
 
 The same work's CPU time varied by a quarter from run to run, so the second row overstates the gain.
 
+With text keys the night took 22.2 and 23.4 s, on a machine that ran its unchanged writes a quarter slower.
+Reading and merging then use 100 core-seconds. The release was not timed with them.
+
+## Beside other engines
+
+`taskset -c 0-15 python -m benchmarks.lake.peers slackwater daft spark --folder DIR`, once each. This is our
+own night of that shape, on SeaweedFS with no delay added. Spark 4.3.0 uses the local disk, and it and Daft 0.7.26
+read the input twice. Every row was right.
+
+| Seconds | 32 files | 128 | 320 |
+|---|--:|--:|--:|
+| Slackwater | 7.8 | 17.5 | 42.2 |
+| Daft | | 30.8 | |
+| Spark | | 44.3 | |
+
+Each further file costs 0.10 s up to 128, and 0.13 beyond, where nearly all rows are spilled. 1,280 files
+would not have fitted on the disk.
+
 ## The account
 
 Core-seconds of the run of 16.6 s, of the 266 that its cores had.
