@@ -24,6 +24,11 @@ The client spends 55 µs on listing a file, and 85 on sending it. The loss cost 
 With tasks of 20 s a step, nine slots in ten were busy after **34 s**, for a goal of 30. The listing took 14. That is an upper bound: the stand-ins
 also took 20 s to index the table of 100 rows, so the fleet waited for the other side's sources. That index had 64 MiB in all these runs. It is now tiny and takes no time.
 
+The stand-ins' checksums and intents follow from their keys, so they compress. Real ones would add about 50 bytes a file, by estimate.
+
+A million files with no join took 387 s on four overloaded cores, with 183 s of the scheduler's CPU and 870 MiB. No turn took over 0.2 s of CPU, but reports queued for up to 3.9 s.
+A join of that width was not run.
+
 With 100 users of 30,000 files each and no join, two million of the three million tasks had run after 222 s, when the run was cut off. That is 9,000 to 12,000 a second, and the scheduler
 had 1.7 GB. Their small jobs' times were lost with it.
 
