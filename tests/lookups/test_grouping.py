@@ -78,7 +78,7 @@ def random_case(seed):
 
     def run():
         sums = frame.groupby(by, **options)[chosen].sum(min_count=least)
-        codes, keys = pd.factorize(frame["k"].values, sort=options["sort"])
+        codes, keys = pd.factorize(frame["k"]._values, sort=options["sort"])
         bits = [np.asarray(sums[name].fillna(0)).tobytes() for name in chosen]
         return describe_with_blocks(sums), bits, codes.tolist(), codes.dtype, repr(keys), keys.dtype
 
