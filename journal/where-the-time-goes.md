@@ -85,3 +85,9 @@ while 2,000 workers report (about 10), and the broadcast (8). With all of those 
 about 45 s, which is the workers' own 39 and the start. Twice the limit needs less CPU for each file too.
 
 The first tail turned out to be [reads that nobody stole](tails.md). Tiny fetches [now open more links](many-small-inputs.md). That has not been timed on the fleet.
+
+## The second run
+
+**The question.** Idle workers now [steal reads and level by machine](tails.md), tiny fetches open more links, and a file
+[costs less CPU](lake-night-cpu.md). The first tail showed only at full width, in no simulation and not on 256 workers. Is it gone, and
+what sets the night's length now?

@@ -102,6 +102,16 @@ def test_persist_keeps_each_kind_of_collection_on_the_cluster(default):
     assert (bag.sum().compute(), (number + 1).compute(), dataset.a.sum().compute()) == (15, 0, 15)
 
 
+@pytest.mark.parametrize("scheduler", ["sync", "threads"])
+def test_a_local_scheduler_refuses_a_persisted_collection(default, scheduler):
+    plain = dd.from_pandas(table(), npartitions=2), da.arange(4, chunks=2), dask.delayed(neg)(1)
+    for each, kept in zip(plain, dask.persist(*plain), strict=True):
+        assert np.array_equal(each.compute(scheduler=scheduler), kept.compute())
+        for collection in kept, kept + 1:
+            with pytest.raises(ValueError, match="persisted on the cluster"):
+                collection.compute(scheduler=scheduler)
+
+
 def test_persist_follows_partitions_that_optimising_merged(default, tmp_path):
     wide = table().assign(**{f"c{i}": 1.5 * i for i in range(8)})
     dd.from_pandas(wide, npartitions=12).to_parquet(tmp_path)

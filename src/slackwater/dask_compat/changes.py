@@ -12,6 +12,7 @@ from slackwater.dask_compat import (
     expansion,
     hdf5,
     local_config,
+    local_runs,
     mapped_files,
     marks,
     names,
@@ -34,6 +35,7 @@ _PLANNING = "slackwater.dask_compat.reading.planning"
 def install() -> None:
     """Changes nothing for graphs that are built for another scheduler."""
     after_import("dask", local_config.install)
+    after_import("dask", local_runs.install)
     after_import("dask", names.install)
     after_import("dask", delayeds.install)
     after_import("dask", marks.install)
