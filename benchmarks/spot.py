@@ -132,7 +132,7 @@ SCENARIOS = {
     "large-lives": Night(LARGE, partial(lives_of, 20.0, 120.0)),
     "small-disks": Night(LARGE, partial(lives_of, 20.0, 120.0), disk=2 * GIB),
     "tiny-and-store": Night(LARGE, partial(lives_of, 20.0, 120.0), disk=5 * GIB // 4, store=URL),
-    "past-the-disks": Night(LARGE, partial(at_once, 1 / 5, 70.0), disk=GIB // 8, store=URL),
+    "past-the-disks": Night(LARGE, partial(at_once, 1 / 5, 45.0), disk=GIB // 8, store=URL),
     "all-with-notice": Night(LARGE, partial(all_with_notice, 45.0), store=URL),
     "large-every-30": Night(LARGE, partial(oldest_every, 30.0)),
     "four-lives": Night(partial(SMALL, rounds=4), partial(lives_of, 20.0, 120.0)),
