@@ -110,6 +110,7 @@ their requests at once. A proxy that fails is passed over for 5 s, while the sch
 |---|---|
 | Simulated: two shuffles of 4 GiB, on 8 workers that hold 2.2 GiB in all | 47 |
 | 1.9 GiB on 4 real workers of 384 MiB with disks of 64 MiB, through a folder | 43, against 12 with room on the disks |
+| Simulated: the large night on disks of 128 MiB; and with a fifth of the machines lost | 65 and 93, against 58 with room |
 | 1.3 GiB on 3 of 448 MiB, through an S3 stand-in with 20 ms a request, all on four busy cores | 135 |
 
 The last made 37,000 requests of 32 KiB, at about 3 ms of CPU each. Reading neighbouring outputs' sections together would divide that,
@@ -150,6 +151,26 @@ frees as much as it makes, and waited 30 s for room there. A slow disk's estimat
 | Large, early | 58 | 120 | 97 |
 | Large, while the last shuffle is read | 58 | 151 | 117 |
 | Two shuffles on 8 machines, late | 27 | Not in 70 | 46 |
+
+At first small reads went into the disk's rate like any others. The simulator was content, but on twelve real workers with six slow
+disks the rechunks took 84, 119, 140 and over 120 s. Sections of 16 KiB flattered a throttled disk four times, so verdicts came and
+went. Now they change a rate only to show that it has fallen eight times. That took 71, 67 and 72 s, where the job takes about 35 with
+no fault.
+
+## The goals, measured
+
+Times the clean run, with no notice, and with lost machines replaced. Every answer was right, and no worker passed its cap.
+
+| Fault | Goal | Simulated large night | Real workers |
+|---|---|---|---|
+| Lives of 20 to 120 s | 2 | 1.2, 1.2, 1.4 | 1.6 |
+| A fifth of the machines late, and the scheduler away for 4 to 5 s | 1.5 | 1.4 | 1.4 |
+| One zone of three, late | 1.7 | 1.4 | 1.7, 1.6 |
+| Half the disks crawl | 2.2 | 1.7 early, 2.0 late | About 2 |
+
+The real job is a join and a shuffle, of 3.5 GiB together, on nine workers of 208 MiB with TLS between them. The last row is the
+rechunks above. They shared four cores of a busy machine, so these single runs are rough. With no fault the join took 73 and 86 s,
+and the last release 92 and 95. The scheduler was restarted, not replaced by a standby.
 
 ## What is left
 

@@ -17,6 +17,7 @@ from slackwater.core.worker import events
 from slackwater.core.worker.effects import Copy, Gather, Redirect
 from slackwater.protocol.exchanges import NOWHERE, Blocks, Holders, MeasureSections, SectionSizes
 from slackwater.protocol.store import Object, Unserved
+from slackwater.runtime.worker.rates import COLLAPSE
 from slackwater.runtime.worker.spill.file import LEAST_TIMED_RANGE
 
 if TYPE_CHECKING:
@@ -89,7 +90,10 @@ class Pieces(Transfer):
             seconds = max(seconds, reading := holder.host.disk.carry(size))
             holder.count_reading(reading)
             if (timed := max(size, LEAST_TIMED_RANGE * len(on_disk))) >= LEAST_TIMED_BYTES:
-                holder.after(reading, holder._measured_disk, timed / max(size, 1))
+                credit, disk = timed / max(size, 1), holder.host.disk
+                rate = credit * disk.rate / max(disk.slowdowns)
+                if credit == 1 or COLLAPSE * rate < holder.machine.health.disk_rate:
+                    holder.after(reading, holder._measured_disk, credit)
             holder.report(events.ReadBack(size))
         damaged = [copy for copy in on_disk if not holder.is_intact_on_disk(copy)]
         for copy in damaged:

@@ -11,6 +11,8 @@ from slackwater.config.limits import LEAST_TIMED_BYTES
 _MEMORY = 0.9
 _HALF_LIFE_SECONDS = 5.0  # between measurements, so that a disk or link that has recovered shows it
 _OVERDUE_SECONDS = 3.0  # after which a call counts before it has ended
+_SMALL_READS_SECONDS = 0.5  # that are judged together
+COLLAPSE = 8  # times slower than before
 
 
 class Rate:
@@ -47,6 +49,26 @@ class Rate:
             memory = _MEMORY * 0.5 ** (gap / _HALF_LIFE_SECONDS)
             self._bytes = self._bytes * memory + size
             self._seconds = self._seconds * memory + seconds
+
+    def start_over(self, size: int, seconds: float) -> None:
+        self._bytes, self._seconds, self._ended = size, seconds, time.monotonic()
+
+
+class SmallReads:
+    """Each counts for the bytes that its seek is worth. That is rough: it flatters a throttled
+    disk, and wrongs one on a busy machine. So they change a rate only to show a collapse."""
+
+    def __init__(self, rate: Rate) -> None:
+        self._rate = rate
+        self._sum = 0, 0.0
+
+    def add(self, size: int, seconds: float) -> None:
+        if size >= LEAST_TIMED_BYTES:
+            size, seconds = self._sum = self._sum[0] + size, self._sum[1] + seconds
+            if seconds >= _SMALL_READS_SECONDS:
+                self._sum = 0, 0.0
+                if COLLAPSE * size < self._rate.value * seconds:
+                    self._rate.start_over(size, seconds)
 
 
 class Stopwatch:

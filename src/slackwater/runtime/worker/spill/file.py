@@ -34,7 +34,7 @@ from slackwater.protocol.base import as_checksum
 from slackwater.runtime import StartError
 from slackwater.runtime.worker import last_reports
 from slackwater.runtime.worker.arena import Arena
-from slackwater.runtime.worker.rates import Rate
+from slackwater.runtime.worker.rates import Rate, SmallReads
 from slackwater.runtime.worker.spill.catalogue import Catalogue
 from slackwater.runtime.worker.spill.hangs import Hangs, Prober, give_back
 from slackwater.runtime.worker.spill.owners import note_owner, take_successors_note
@@ -97,6 +97,7 @@ class SpillFile:
         except OSError as error:
             raise StartError(f"the spill folder {place} can't be written: {error}") from None
         self.rate = Rate()
+        self._small_reads = SmallReads(self.rate)
         self.hangs, self.write_hangs = Hangs(), Hangs()
         self._patience, self._cap = settings.handover_timeout, settings.memory_limit
         self._arena = arena
@@ -165,16 +166,14 @@ class SpillFile:
         return self._readers.submit(self._read_all, copies)
 
     def read_ranges(self, ranges: list[int]) -> None:
-        """On the caller's thread. They are timed, as an exchange may end without a write.
-
-        A small range counts for the bytes that its seek is worth.
-        """
+        """On the caller's thread. They are timed, as an exchange may end without a write."""
         size, began = sum(ranges[1::3]), time.monotonic()
-        timed = max(size, LEAST_TIMED_RANGE * len(ranges) // 3)
+        worth = max(size, LEAST_TIMED_RANGE * len(ranges) // 3)
         self._reading += 1
-        with self.hangs.watching(), self.rate.awaiting(timed, began):
+        with self.hangs.watching(), self.rate.awaiting(worth, began):
             read_ranges(self.descriptor, ranges)
-        self._time_read(timed, (time.monotonic() - began) / (self._reading + self._writing))
+        note = self._time_read if worth == size else self._small_reads.add
+        note(worth, (time.monotonic() - began) / (self._reading + self._writing))
         self._reading -= 1
 
     def check(self, check: Check) -> Future[tuple[bool, bool | None]]:
