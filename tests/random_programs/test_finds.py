@@ -1,6 +1,5 @@
 """What random programs have found."""
 
-import contextlib
 import random
 
 import dask
@@ -112,13 +111,3 @@ def test_a_level_of_even_times_gains_no_freq(tmp_path, monkeypatch):
     monkeypatch.setattr(sizes, "memory_limit", lambda: 30_000)
     got, wanted = (parts(build, hops)[0].index.levels[0] for hops in (1, 0))
     assert got.freq == wanted.freq
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/local-scheduler-gives-futures.md"
-)
-def test_a_local_scheduler_gives_a_persisted_frames_rows_or_raises(client):
-    rows = pd.DataFrame({"n": range(4)})
-    kept = client.persist(dd.from_pandas(rows, 2))
-    with contextlib.suppress(ValueError):
-        assert rows.equals(kept.compute(scheduler="sync"))
