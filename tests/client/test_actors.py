@@ -7,7 +7,7 @@ import sys
 import cloudpickle
 import pytest
 
-from slackwater import Actor, DataLost
+from slackwater import Actor, DataLost, Event, as_completed, wait
 
 cloudpickle.register_pickle_by_value(sys.modules[__name__])
 
@@ -51,3 +51,30 @@ def test_calls_run_once_and_in_order_until_the_actor_is_lost(fleet):
         other.add("lost").result(120)
     fleet.restart("scheduler")
     assert log.add("after").result(120) == 55
+
+
+class HeldLog(Log):
+    def hold(self):
+        Event("go").wait()
+
+
+def test_wait_and_as_completed_take_calls(fleet):
+    client = fleet.start(workers=1, cap="1GiB", slots=2)
+    log = client.submit(HeldLog, actor=True).result(60)
+    added, failed, held, last = log.add("a"), log.fail(), log.hold(), log.add("b")
+    with pytest.raises(TimeoutError):
+        wait([added, held], timeout=0.01)
+    assert wait([added, held], 120, "FIRST_COMPLETED") == ({added}, {held})
+    assert wait([failed, held], 120, "FIRST_EXCEPTION") == ({failed}, {held})
+    with pytest.raises(TimeoutError):
+        wait([added, held], 0.01, "FIRST_EXCEPTION")
+    Event("go", client=client).set()
+    everything = [added, failed, held, last, plain := client.submit(abs, -7)]
+    assert wait(everything, 120) == (set(everything), set())
+    assert set(as_completed(everything)) == set(everything)
+
+    found = dict(as_completed(everything, with_results=True, raise_errors=False))
+    assert found.pop(failed)[0] is KeyError
+    assert found == {added: 1, held: None, last: 2, plain: 7}
+    with pytest.raises(KeyError, match="as asked"):
+        next(as_completed([failed], with_results=True))

@@ -279,7 +279,9 @@ def _fire_and_forget(original: Original, obj: Any) -> None:
 
 
 def _are_ours(value: Any) -> bool:
-    ours, real = slackwater.futures_of(value), _real_futures(value)
+    from slackwater.client.waiting import awaitable_in
+
+    ours, real = awaitable_in(value), _real_futures(value)
     if ours and real:
         raise TypeError("futures of Slackwater and of dask.distributed can't be awaited together")
     return bool(ours) or (not real and _is_ours_to_answer())
@@ -297,7 +299,8 @@ def _progress(original: Original, *futures: Any, **kwargs: Any) -> Any:
 def _as_completed(futures: Iterable[Any] | None = None, *args: Any, **kwargs: Any) -> Any:
     # Looking into an iterator would use it up.
     first = None if isinstance(futures, Iterator) else next(iter(futures or ()), None)
-    ours = _is_ours_to_answer() if first is None else isinstance(first, slackwater.Future)
+    kinds = slackwater.Future, slackwater.ActorFuture
+    ours = _is_ours_to_answer() if first is None else isinstance(first, kinds)
     return slackwater.as_completed(futures, *args, **kwargs) if ours else None
 
 

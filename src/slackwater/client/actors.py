@@ -118,14 +118,17 @@ class ActorFuture(Generic[T]):
         """What the method returned, or raises what it raised."""
         if self._future.client.asynchronous:
             return self._awaited(timeout)  # type: ignore[return-value]
+        return self._result(timeout)
+
+    def _result(self, timeout: Timeout = None) -> T:
         with self._naming_loss():
-            outcome = self._future.result(timeout)
-        return _opened(*outcome)  # type: ignore[no-any-return]
+            outcome = self._future._result(timeout)
+        return opened(*outcome)  # type: ignore[no-any-return]
 
     async def _awaited(self, timeout: Timeout = None) -> T:
         with self._naming_loss():
             outcome = await self._future._awaited_result(timeout)
-        return _opened(*outcome)  # type: ignore[no-any-return]
+        return opened(*outcome)  # type: ignore[no-any-return]
 
     @contextmanager
     def _naming_loss(self) -> Iterator[None]:
@@ -148,7 +151,12 @@ class ActorFuture(Generic[T]):
 BaseActorFuture = ActorFuture
 
 
-def _opened(value: Any, raised: tuple[bytes, str] | None) -> Any:
+def task_of(future: Future[Any] | ActorFuture[Any]) -> Future[Any]:
+    """A call's task finishes even if the method raised. Its result is for `opened`."""
+    return future._future if isinstance(future, ActorFuture) else future
+
+
+def opened(value: Any, raised: tuple[bytes, str] | None) -> Any:
     if raised:
         raise unpack_exception(*raised)
     return value

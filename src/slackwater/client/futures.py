@@ -10,7 +10,7 @@ from collections.abc import Callable, Generator, Hashable, Iterator, Mapping, Se
 from concurrent.futures import CancelledError
 from contextlib import contextmanager
 from functools import partial
-from types import TracebackType
+from types import TracebackType, UnionType
 from typing import Any, Generic, Self, TypeVar
 
 from dask.base import is_dask_collection
@@ -307,14 +307,18 @@ def usable(future: Future[Any], session: Session) -> Lease:
 
 def futures_of(o: Any) -> list[Future[Any]]:
     """The distinct futures in nested lists, tuples, sets, dicts and persisted collections."""
-    return list(dict.fromkeys(_walk(o)))
+    return distinct_in(o, Future)
 
 
-def _walk(value: Any) -> Iterator[Future[Any]]:
+def distinct_in(o: Any, kinds: type | UnionType) -> list[Any]:
+    return list(dict.fromkeys(_walk(o, kinds)))
+
+
+def _walk(value: Any, kinds: type | UnionType) -> Iterator[Any]:
     stack = [value]
     while stack:
         item = stack.pop()
-        if isinstance(item, Future):
+        if isinstance(item, kinds):
             yield item
         elif isinstance(item, list | tuple | set | frozenset | ValuesView):
             stack += reversed(list(item))

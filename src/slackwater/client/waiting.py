@@ -13,9 +13,10 @@ from itertools import islice
 from typing import Any, NamedTuple, Self
 
 from slackwater.client import defaults
+from slackwater.client.actors import ActorFuture, opened, task_of
 from slackwater.client.arguments import Timeout, seconds
 from slackwater.client.asynchronous import in_thread, in_turn
-from slackwater.client.futures import Future, futures_of, once_ended
+from slackwater.client.futures import Future, distinct_in, futures_of, once_ended
 from slackwater.client.replies import Bell, locked, wait_until
 from slackwater.client.results import Ahead, Deadline, collect
 from slackwater.client.session.outgoing import UNNUMBERED, pieces
@@ -30,10 +31,16 @@ EARLY_BYTES = 256 * MIB  # the most that is on its way meanwhile
 
 _NOT_FETCHED = object()
 
+AnyFuture = Future[Any] | ActorFuture[Any]
+
 
 class DoneAndNotDoneFutures(NamedTuple):
-    done: set[Future[Any]]
-    not_done: set[Future[Any]]
+    done: set[AnyFuture]
+    not_done: set[AnyFuture]
+
+
+def awaitable_in(value: Any) -> list[AnyFuture]:
+    return distinct_in(value, Future | ActorFuture)
 
 
 def wait(fs: Any, timeout: Timeout = None, return_when: str = "ALL_COMPLETED") -> Any:
@@ -43,18 +50,36 @@ def wait(fs: Any, timeout: Timeout = None, return_when: str = "ALL_COMPLETED") -
     """
     if return_when not in RETURN_WHEN:
         raise ValueError(f"return_when must be one of {RETURN_WHEN}, not {return_when!r}")
-    futures = futures_of(list(fs) if isinstance(fs, Iterator) else fs)
+    futures = awaitable_in(list(fs) if isinstance(fs, Iterator) else fs)
+    tasks = list(map(task_of, futures))
 
     def sort() -> DoneAndNotDoneFutures:
         done = {future for future in futures if future.done()}
-        if cancelled := [future.key for future in done if future.cancelled()]:
+        if cancelled := [task.key for task in map(task_of, done) if task.cancelled()]:
             end_if_stopped()
             raise CancelledError(cancelled)
         return DoneAndNotDoneFutures(done, set(futures) - done)
 
-    client = futures[0].client if futures else defaults.current()
+    def until_failure() -> DoneAndNotDoneFutures:
+        any(map(_has_failed, as_completed(futures, timeout=timeout)))
+        return sort()
+
+    client = tasks[0].client if tasks else defaults.current()
     asynchronous = client is not None and client.asynchronous
-    return once_ended(asynchronous, sort, futures, seconds(timeout), return_when)
+    if return_when == "FIRST_EXCEPTION" and any(isinstance(f, ActorFuture) for f in futures):
+        return in_thread(until_failure) if asynchronous else until_failure()
+    return once_ended(asynchronous, sort, tasks, seconds(timeout), return_when)
+
+
+def _has_failed(future: AnyFuture) -> bool:
+    """Only its result says whether an actor's method raised."""
+    if isinstance(future, Future):
+        return future.status != "finished"
+    try:
+        future._result()
+    except Exception:
+        return True
+    return False
 
 
 def fire_and_forget(obj: Any) -> None:
@@ -73,7 +98,7 @@ class as_completed:
 
     def __init__(
         self,
-        futures: Iterable[Future[Any]] | None = None,
+        futures: Iterable[AnyFuture] | None = None,
         loop: object = None,
         with_results: bool = False,
         raise_errors: bool = True,
@@ -84,23 +109,23 @@ class as_completed:
         self.raise_errors = raise_errors
         self._deadline = Deadline(seconds(timeout))
         self._lock, self._changed = threading.RLock(), Bell()
-        self._ready: deque[Future[Any]] = deque()
+        self._ready: deque[AnyFuture] = deque()
         self._pending = 0
         self._fetched: dict[int, Any] = {}  # results that came along with an earlier one
         self._ahead = Ahead(AHEAD_BYTES, EARLY_BYTES)
         self.update(() if futures is None else futures)
 
-    def add(self, future: Future[Any]) -> None:
+    def add(self, future: AnyFuture) -> None:
         self.update([future])
 
-    def update(self, futures: Iterable[Future[Any]]) -> None:
+    def update(self, futures: Iterable[AnyFuture]) -> None:
         for future in futures:
-            if not isinstance(future, Future):
+            if not isinstance(future, Future | ActorFuture):
                 raise TypeError(f"as_completed takes futures, not {future!r}")
-            future.watch(partial(self._ended, self._expect(), future), tells=False)
+            task_of(future).watch(partial(self._ended, self._expect(), future), tells=False)
 
     @locked
-    def _expect(self) -> deque[Future[Any]]:
+    def _expect(self) -> deque[AnyFuture]:
         self._pending += 1
         return self._ready
 
@@ -165,7 +190,7 @@ class as_completed:
         return f"<as_completed: waiting={self._pending} done={len(self._ready)}>"
 
     @locked
-    def _ended(self, ready: deque[Future[Any]], future: Future[Any]) -> None:
+    def _ended(self, ready: deque[AnyFuture], future: AnyFuture) -> None:
         if ready is self._ready:  # or else it has been cleared since
             ready.append(future)
             self._pending -= 1
@@ -188,66 +213,67 @@ class as_completed:
             self.add(self._ready.popleft())
         return bool(self._ready)
 
-    def _take(self, block: bool, most: int | None = None) -> list[Future[Any]]:
+    def _take(self, block: bool, most: int | None = None) -> list[AnyFuture]:
         while True:
             taken = self._take_ready(most)
             if taken or not (block and self._await_ready()):
                 return taken
 
     @locked
-    def _take_ready(self, most: int | None) -> list[Future[Any]]:
-        taken: list[Future[Any]] = []
+    def _take_ready(self, most: int | None) -> list[AnyFuture]:
+        taken: list[AnyFuture] = []
         while len(taken) != most and self._has_next():
             taken.append(self._ready.popleft())
         return taken
 
-    def _present_all(self, futures: list[Future[Any]]) -> list[Any]:
+    def _present_all(self, futures: list[AnyFuture]) -> list[Any]:
         """A batch ends before a future that raises. Those after it are still to come."""
         left, ready, batch = deque(futures), self._ready, []
         try:
             while left:
                 batch.append(self._present(left.popleft(), left))
         except BaseException as error:
-            is_own = isinstance(error, Exception) or futures[len(batch)].status == "error"
+            is_own = isinstance(error, Exception) or task_of(futures[len(batch)]).status == "error"
             self._put_back(ready, futures[len(batch) or 1 :] if is_own else futures)
             if not (batch and is_own):
                 raise
         return batch
 
     @locked
-    def _put_back(self, ready: deque[Future[Any]], futures: list[Future[Any]]) -> None:
+    def _put_back(self, ready: deque[AnyFuture], futures: list[AnyFuture]) -> None:
         ready.extendleft(reversed(futures))
         self._changed.ring()
 
     @locked
-    def _first_of(self, following: deque[Future[Any]]) -> list[Future[Any]]:
+    def _first_of(self, following: deque[AnyFuture]) -> list[AnyFuture]:
         return list(islice(following, AHEAD_RESULTS))
 
-    def _fetch_ahead(self, first: Future[Any], following: deque[Future[Any]]) -> None:
+    def _fetch_ahead(self, first: Future[Any], following: deque[AnyFuture]) -> None:
         """Each result alone would cost a round trip."""
-        futures = [first, *self._first_of(following)]
+        futures = [first, *map(task_of, self._first_of(following))]
         ids = {f.id: f for f in futures if f.session is first.session and f.status == "finished"}
         if len(ids) > 1 or self._ahead.has_begun:
             with suppress(Exception):  # whichever one fails says so in its turn
                 link = first.client.link
                 self._fetched |= collect(link, first.session, list(ids), ahead=self._ahead)
 
-    def _present(self, future: Future[Any], following: deque[Future[Any]]) -> Any:
+    def _present(self, future: AnyFuture, following: deque[AnyFuture]) -> Any:
         if not self.with_results:
             return future
-        if future.id not in self._fetched and future.status == "finished":
-            self._fetch_ahead(future, following)
-        found = self._fetched.pop(future.id, _NOT_FETCHED)
-        if found is not _NOT_FETCHED and future.status == "finished":
-            return future, found
+        task = task_of(future)
+        if task.id not in self._fetched and task.status == "finished":
+            self._fetch_ahead(task, following)
+        found = self._fetched.pop(task.id, _NOT_FETCHED)
         try:
+            if found is not _NOT_FETCHED and task.status == "finished":
+                return future, found if task is future else opened(*found)
             return future, future._result()
         except BaseException as error:
-            if future.cancelled():
+            if task.cancelled():
                 return future, error
-            is_outcome = isinstance(error, Exception) or future.status == "error"
+            is_outcome = isinstance(error, Exception) or task.status == "error"
             if is_outcome and not self.raise_errors:
                 return future, (type(error), error, error.__traceback__)
             if isinstance(error, StopIteration | StopAsyncIteration):  # which would end the loop
-                raise RuntimeError(f"the task {future.key!r} raised {error!r}") from error
+                raise RuntimeError(f"the task {task.key!r} raised {error!r}") from error
             raise
