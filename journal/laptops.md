@@ -30,7 +30,8 @@ Three things had none, and are now written twice, each with a test that compares
 
 A wrong guess: that the client never needs the library of exchanges. With a default client,
 `compute(scheduler="sync")` runs our own joins in the client's process. Off Linux, such a call now gets
-Dask's own graph.
+Dask's own graph. Arrays and bags have their exchanges by then, so the loops that move them are written
+twice too (`exchange/plain`).
 
 ## The firewall
 

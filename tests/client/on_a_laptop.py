@@ -57,6 +57,8 @@ with slackwater.Client(address, grace="8h") as client:
         left.sort_values("value", ascending=False),
         (array @ array.T).rechunk((300, 15)).map_overlap(np.negative, depth=1).sum(axis=0),
         db.range(500, 20).map(lambda n: n % 7).frequencies(sort=True),
+        da.ones((60, 60), chunks=(2, 60)).cumsum(axis=1).rechunk((60, 2)),
+        db.range(50, 5).groupby(lambda n: n % 7),
         dask.delayed(np.sum)(array + 1),
     ]
     for each in collections_:

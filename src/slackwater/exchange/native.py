@@ -14,17 +14,25 @@ from slackwater.system.portable import IS_LINUX
 
 @functools.cache
 def _function(name: str) -> Any:
-    if not IS_LINUX:
-        raise NotImplementedError(
-            "this collection was made for the cluster, and only on Linux can a local scheduler "
-            "compute it. Make it within `with dask.config.set(scheduler=...)`"
-        )
     function = getattr(ctypes.CDLL(str(build.library("exchange"))), name)
     function.restype = ctypes.c_int64
     return function
 
 
+def _plain(name: str) -> Any:
+    from slackwater.exchange.plain import LOOPS
+
+    if name not in LOOPS:
+        raise NotImplementedError(
+            "this dataframe was planned for the cluster, and only on Linux can a local scheduler "
+            "compute it. Make it within `with dask.config.set(scheduler=...)`"
+        )
+    return LOOPS[name]
+
+
 def call(name: str, *arguments: Any) -> int:
     """Passes integers as they are, and each array as the address of its first item."""
+    if not IS_LINUX:
+        return _plain(name)(*arguments) or 0
     words = (each.ctypes.data if isinstance(each, np.ndarray) else int(each) for each in arguments)
     return int(_function(name)(*map(ctypes.c_int64, words)))
