@@ -1,6 +1,8 @@
 """What a user's code can find, and changing the token of a cluster that is in use."""
 
+import contextlib
 import os
+import signal
 import sys
 import time
 from pathlib import Path
@@ -8,7 +10,7 @@ from pathlib import Path
 import cloudpickle
 import pytest
 
-from slackwater import get_client, secede
+from slackwater import Client, LocalCluster, get_client, secede
 from slackwater.net.links import WrongToken
 from slackwater.protocol.tokens import workers_token
 from tests.cluster.fleet import TOKEN
@@ -90,3 +92,33 @@ def test_the_token_changes_under_running_work(fleet, tmp_path):
         fleet.client()
     fleet.environment["SLACKWATER_TOKEN"] = workers_token(TOKEN)
     assert fleet.worker("w3", machine=3).wait(120) and "wrong token" in fleet.log("w3")
+
+
+def changed(fleet, token):
+    new = printed(fleet, "token", "change", token=token)
+    eventually(lambda: not fleet.command("token", "finish", "--timeout=60", token=new).returncode)
+    return new
+
+
+def test_nodes_replaces_a_worker_after_the_finish(fleet):
+    fleet.scheduler()
+    top = fleet.spawn("nodes", "nodes", fleet.address, "--nodes=1", "--memory-limit=256MiB").pid
+    with fleet.client() as root:
+        root.wait_for_workers(1, timeout=120)
+    root = fleet.client(token=changed(fleet, TOKEN))
+    for pid in descendants(top):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if b"--token-socket" in read(f"/proc/{pid}/cmdline"):
+                os.kill(pid, signal.SIGKILL)
+    eventually(lambda: "starting it again" in fleet.log("nodes"))
+    assert root.submit(abs, -1).result(120) == 1
+
+
+def test_a_local_cluster_with_no_worker_follows_the_change(fleet):
+    with LocalCluster(n_workers=0, memory_limit="256MiB") as cluster:
+        fleet.address = cluster.scheduler_address
+        new = changed(fleet, cluster.token)
+        assert cluster.token == new
+        cluster.scale(1)
+        with Client(cluster, set_as_default=False) as client:
+            assert client.submit(abs, -1).result(120) == 1

@@ -68,6 +68,7 @@ def build_parser() -> Parser:
         added.add_argument("--config", metavar="FILE", help="TOML file of settings")
         added.add_argument("--log-level", metavar="LEVEL", help="debug, info, warning or error")
         added.add_argument("--outcome-file", type=Path, help=argparse.SUPPRESS)
+        added.add_argument("--token-socket", type=int, help=argparse.SUPPRESS)
         return added
 
     def question(name: str, meaning: str) -> Parser:

@@ -8,6 +8,7 @@ import logging
 import os
 import sys
 from dataclasses import replace
+from functools import partial
 
 from slackwater.cli.locate import find_scheduler
 from slackwater.config.limits import GIB, SCRIPT_PLACES
@@ -15,7 +16,7 @@ from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSe
 from slackwater.config.versions import versions
 from slackwater.dask_compat.version import check_version
 from slackwater.deploy import machine
-from slackwater.deploy.outcome import RESULTS_LEFT, Outcome
+from slackwater.deploy.outcome import RESULTS_LEFT, Outcome, report_token
 from slackwater.deploy.rendezvous import keep_token, kept_token
 from slackwater.deploy.sources import as_flags, load
 from slackwater.net import scheduler_file
@@ -28,7 +29,13 @@ from slackwater.protocol.tokens import is_operators
 from slackwater.runtime import StartError
 
 
+def _let_inherit(descriptor: int | None, is_inherited: bool) -> None:
+    if descriptor is not None:
+        os.set_inheritable(descriptor, is_inherited)
+
+
 def scheduler(options: argparse.Namespace) -> None:
+    _let_inherit(options.token_socket, False)
     settings = load(SchedulerSettings, vars(options), options.config)
     if settings.etcd and not given_token():
         raise SettingError(f"with etcd, give every scheduler the same {TOKEN_VARIABLE}")
@@ -50,6 +57,7 @@ def scheduler(options: argparse.Namespace) -> None:
             return f"tcp://{contact_of(settings.contact_address, name, port)}"
 
         def publish(port: int, newest: str) -> None:
+            report_token(options.token_socket, newest)
             if not given_token():
                 stack.enter_context(published_token(port, newest))
                 if newest != token:
@@ -71,11 +79,13 @@ def scheduler(options: argparse.Namespace) -> None:
         except Deposed as reason:
             # A new program in the same process, since the collector never frees task records.
             logging.getLogger(__name__).warning("starting again as a standby: %s", reason)
+            _let_inherit(options.token_socket, True)
             # Its settings are spelt out, since their file may have changed, or been a pipe.
             os.execv(sys.executable, [*sys.orig_argv, *flags])
 
 
 def worker(options: argparse.Namespace) -> None:
+    _let_inherit(options.token_socket, False)
     settings = load(WorkerSettings, vars(options), options.config)
     settings = replace(settings, host=listening_host(settings.host))
     from slackwater.runtime.worker.main import run_worker
@@ -98,6 +108,7 @@ def worker(options: argparse.Namespace) -> None:
         if options.outcome_file:
             Outcome(lost_teardowns=lost).write(options.outcome_file)
 
+    note_token = partial(report_token, options.token_socket)
     folder_lasts = bool(settings.spill_dir) and not options.temporary_folder
     with contextlib.ExitStack() as stack:
         if not settings.spill_dir:
@@ -105,7 +116,9 @@ def worker(options: argparse.Namespace) -> None:
 
             settings = replace(settings, spill_dir=str(stack.enter_context(scratch_folder())))
         try:
-            if run_worker(address, settings, token, note_losses, folder_lasts, options.health_port):
+            if run_worker(
+                address, settings, token, note_token, note_losses, folder_lasts, options.health_port
+            ):
                 raise SystemExit(RESULTS_LEFT)
         except NoScheduler as error:
             if not options.outcome_file:

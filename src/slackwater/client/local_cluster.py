@@ -130,6 +130,11 @@ class LocalCluster:
         return {name: process for name, process in processes.items() if name != SCHEDULER}
 
     @property
+    def token(self) -> str:
+        """The cluster's, which follows `slackwater token change`."""
+        return self._supervisor.clusters_token() or self._first_token
+
+    @property
     def scheduler_process(self) -> Process | None:
         return self._supervisor.processes().get(SCHEDULER)
 
@@ -263,7 +268,7 @@ class LocalCluster:
     def _start(self, settings: SchedulerSettings, count: int) -> None:
         """The workers start beside the scheduler, as each takes about as long."""
         host, given = reachable_name(settings.host), self._environment.get(TOKEN_VARIABLE, "")
-        self.token = given.strip() or kept_token(settings.state_dir)
+        self._first_token = given.strip() or kept_token(settings.state_dir)
         # If it is started again, it must find free the port where clients look for it.
         port = self._supervisor.keep(reserved_port(settings.host, settings.port))
         settings = replace(settings, port=port)

@@ -7,6 +7,7 @@ import json
 import logging
 import os
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -18,6 +19,8 @@ from pathlib import Path
 from slackwater.deploy import janitor
 from slackwater.deploy.outcome import RESULTS_LEFT, Outcome
 from slackwater.deploy.scratch import scratch_folder
+from slackwater.net.tokens import TOKEN_VARIABLE
+from slackwater.protocol.tokens import is_operators, workers_token
 from slackwater.runtime import StartError
 
 log = logging.getLogger(__name__)
@@ -26,6 +29,7 @@ FIRST_BACKOFF_SECONDS = 0.5
 LONGEST_BACKOFF_SECONDS = 30.0
 SETTLED_SECONDS = 30.0  # a process that lived this long had started well
 POLL_SECONDS = 0.1
+LONGEST_TOKEN = 128 * 1024  # as for any environment variable
 
 # The child tells the janitor of itself, so that there is no instant when it is unknown.
 _ANNOUNCE_THEN_RUN = ["/bin/sh", "-c", 'echo "+$$" >&0; exec "$@" </dev/null', "slackwater"]
@@ -59,6 +63,7 @@ class Supervisor:
         self._closed = threading.Event()
         self._owner = os.getpid()
         self._added = 0
+        self._clusters_token = self._workers_token = ""  # the newest that children have reported
         with contextlib.ExitStack() as stack:
             self._janitor = stack.enter_context(
                 subprocess.Popen(
@@ -72,6 +77,8 @@ class Supervisor:
             stack.push(self._dismiss_janitor)
             self.folder = stack.enter_context(scratch_folder(parent_folder))
             self._tell_janitor(json.dumps([str(self.folder), None]))
+            pair = socket.socketpair(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+            self._reports, self._reporting = map(stack.enter_context, pair)
             self._cleanup = stack.pop_all()
         threading.Thread(target=self._watch, name="slackwater-supervisor", daemon=True).start()
 
@@ -101,6 +108,12 @@ class Supervisor:
         """Whether a child has stopped for good, or keeps dying young."""
         child = self._children.get(name)
         return child is None or child.backoff > 4 * FIRST_BACKOFF_SECONDS
+
+    def clusters_token(self) -> str:
+        """The newest, once a scheduler among the children has started."""
+        with self._lock:
+            self._read_tokens()
+            return self._clusters_token
 
     def check(self) -> None:
         """Raises StartError, once, if a child was refused when it first started."""
@@ -167,14 +180,30 @@ class Supervisor:
     def _spawn(self, child: Child) -> None:
         child.outcome_file.unlink(missing_ok=True)
         command = [sys.executable, "-P", "-m", "slackwater", *child.arguments]
+        environment, descriptors = dict(child.environment), []
+        if child.arguments[0] in ("scheduler", "worker"):
+            descriptors.append(self._reporting.fileno())
+            command.append(f"--token-socket={descriptors[0]}")
+        self._read_tokens()
+        if child.arguments[0] == "worker" and self._workers_token:
+            environment[TOKEN_VARIABLE] = self._workers_token
         child.process = subprocess.Popen(
             [*_ANNOUNCE_THEN_RUN, *command, f"--outcome-file={child.outcome_file}"],
             stdin=self._janitor.stdin,
-            env=child.environment,
+            env=environment,
+            pass_fds=descriptors,
             start_new_session=True,
         )
         child.started_at = time.monotonic()
         child.starts += 1
+
+    def _read_tokens(self) -> None:
+        with contextlib.suppress(BlockingIOError):
+            while not self._closed.is_set():
+                token = os.fsdecode(self._reports.recv(LONGEST_TOKEN))
+                self._workers_token = workers_token(token)
+                if is_operators(token):
+                    self._clusters_token = token
 
     def _tell_janitor(self, line: str) -> None:
         assert self._janitor.stdin
@@ -188,6 +217,7 @@ class Supervisor:
     def _watch(self) -> None:
         while not self._closed.wait(POLL_SECONDS):
             with self._lock:
+                self._read_tokens()
                 for child in list(self._children.values()):
                     if child.process is None and time.monotonic() >= child.due_at:
                         self._start_again(child)

@@ -78,6 +78,7 @@ MOST_UNSENT = 2 * MIB  # past which tasks' prints are dropped
 _TO_WORKER = Decoder(list[link.ToWorker])
 
 
+OnToken = Callable[[str], None]
 OnLosses = Callable[[list[PluginState]], None]
 
 
@@ -85,6 +86,7 @@ def run_worker(
     address: str,
     settings: WorkerSettings,
     token: str,
+    on_token: OnToken,
     on_losses: OnLosses,
     folder_lasts: bool,
     health_port: int = 0,
@@ -98,7 +100,7 @@ def run_worker(
         )
 
     async def main() -> int:
-        worker = Worker(address, settings, token, on_losses)
+        worker = Worker(address, settings, token, on_token, on_losses)
         async with answering_probes(settings.host, health_port, worker.obstacle):
             await worker.run()
         if worker.in_folder and not folder_lasts:
@@ -119,8 +121,14 @@ class Worker:
     """Reports what happens to the machine, and carries out what it decides. It decides nothing."""
 
     def __init__(
-        self, scheduler: str, settings: WorkerSettings, first_token: str, on_losses: OnLosses
+        self,
+        scheduler: str,
+        settings: WorkerSettings,
+        first_token: str,
+        on_token: OnToken,
+        on_losses: OnLosses,
     ) -> None:
+        self._on_token = on_token
         self._on_losses, self._process_id = on_losses, int.from_bytes(os.urandom(7))
         self._schedulers = schedulers = Schedulers(
             scheduler, as_worker=True, file=settings.scheduler_file
@@ -357,6 +365,8 @@ class Worker:
                 self._schedulers.learn(message.schedulers)
                 self._schedulers.direct = message.direct or self._schedulers.direct
             elif isinstance(message, Tokens):
+                if message.tokens[0] != self._token.tokens[0]:
+                    self._on_token(message.tokens[0])  # before the answer lets the change finish
                 self._token.tokens = message.tokens
                 self._answer(message)
             elif isinstance(message, Rejected):
