@@ -21,7 +21,8 @@ _WORD = 8
 def _memory(base: Any, start: Any, length: Any) -> Any:
     """`base` is an array, or an address."""
     address = (base.ctypes.data if isinstance(base, np.ndarray) else base) + int(start)
-    return np.frombuffer((ctypes.c_char * int(length)).from_address(address), np.uint8)
+    memory: Any = (ctypes.c_char * int(length)).from_address(address)
+    return np.frombuffer(memory, np.uint8)
 
 
 def _scatter(sections: Any, cursors: Any, rows: Iterable[Any]) -> None:
