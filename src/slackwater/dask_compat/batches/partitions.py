@@ -222,7 +222,9 @@ class Spooled(Partition):
             before = self._spool.size
             if self._again is None:
                 self._store(batch)
-            self.size += max(sizes.bytes_of(batch), self._spool.size - before)
+            has_levels = self._levels is not None  # which batches share, and the spool counts
+            plain = sizes.bytes_of(batch.reset_index(drop=True) if has_levels else batch)
+            self.size += max(plain, self._spool.size - before)
             self.counts.append(len(batch))
         if batch.ndim == 2 and shows_layout:
             groups = sharing.groups_of(batch)
