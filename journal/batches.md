@@ -149,16 +149,17 @@ input's memory order, and a later sum shows that.
 
 ## What stands in the way
 
-[The manual](../docs/reference/large-partitions.md#what-it-costs) has the times at 4 and 10 times the
-cap. The goal was twice the time with ample memory. Files and sorts meet it, at 1.4 to 1.8. A join
-(2.3), a concatenation (2.2) and a group-by of many groups (3.5) don't. On a busy machine the CSV job
-once took 32 s against 13, as its task was started again just before its total would have been paged.
+[The manual](../docs/reference/large-partitions.md#what-it-costs) has the times, from a busy machine. The goal
+was twice the time with ample memory. A group-by of many groups misses it most. A concatenation, a count of
+words and a CSV file's total miss it narrowly. On an idle machine, before the later sinks, files and sorts took
+1.4 to 1.8 times as long, a join 2.3 and a concatenation 2.2.
 
 - A join's batches cost pandas' fixed overhead, about 10 ms each.
 - A concatenation's parts are spilled, and then spooled again, since the whole's types must be known
   before the first row is written.
-- Dask joins a group-by's outputs once more, so each is made whole and stored in between.
+- Dask joins a group-by's outputs once more, so each is made whole and stored in between. In a second run that
+  took from 21 s to 100, and the job was still writing at 125. Storing a spool as its batches would end that.
 - A total of floats needs its whole column, since pandas does not show its compensation.
-- A shuffle's source, a stored result and a user's function need their whole partition, and are paged.
+- A stored result and a user's function need their whole partition, and are paged.
 - A result that is larger than the cap can't be fetched by another worker.
 - A gather to disk has one read and one write under way.
