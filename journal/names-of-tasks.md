@@ -32,6 +32,19 @@ Payloads of equal tasks differ, and each difference had to be found by comparing
 An independent check of 140 forms of input found paths that were not seen: in Arrow and NumPy
 columns, under `~`, as bytes, as bare names, and folders in closures. They now are.
 
+## A URL that is given to the user's own function
+
+A cached `load("s3://bucket/key")` keeps its answer when the object is replaced.
+
+| Option | Outcome |
+|---|---|
+| The client looks the URL up | Not built. The function may choose its own endpoint and credentials, in its code or from a worker's variables. The client would then send the bucket's name to a host that the user never meant, and might get another object's version. A web address may work only once, or never be opened |
+| Such a task has no name, and misses | Not built. Eight clients that load one table by its URL would load it eight times again, which is what the cache is for. So would one that passes the version too, as no one can tell which argument that is |
+| It is shared while in use, but not stored | Not built. A notebook that holds the old future would still get the old answer, and a versioned URL would be loaded every night |
+| **It is looked up only through a file system that the task is sent** | Chosen. With `fsspec.open(url)`, the host and the credentials are the task's own. This came with Dask's readers, and now has a test and a place in the manual |
+
+So a plain URL still gives an old answer, as a database's address does, and the manual says so.
+
 ## What a script's run leaves
 
 Keeping every result until the script ends would change its memory. Keeping a table of small values
@@ -55,7 +68,15 @@ A task's own output changes the versions of the files that it names, so `append(
 never match. The first version of each file is therefore noted. One that has only appeared, grown or
 gone keeps that version, but only for tasks that had side effects. This errs in one case: a task
 with side effects whose plain input was appended to by someone else between the runs is not repeated.
-The gate knows which files a task read, and reporting those would be exact, at a journal entry for each.
+The first guess was that the gate's list of the files that a task read would make this exact. It would not:
+
+- A task may read a ledger that a later task adds to. If it ran again it would be a new task with side
+  effects, so the later one would run again too, and add its rows twice. What is needed is that *no*
+  task wrote the file, and the gate lists no writes. A run that died has reported nothing.
+- A task may read the grown input and add to a log of its own, which must not be repeated.
+
+A refusal needs the same knowledge, or it would refuse every script that keeps a log. For now the run
+names each such file in its output, and the bug stays open.
 
 ## Figures
 

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import dask
 import dask.array as da
+import fsspec
 import numpy as np
 import pandas as pd
 import pytest
@@ -20,6 +21,7 @@ from slackwater.client.recall.modules import Modules
 from slackwater.client.recall.names import Namer
 from slackwater.graph import compile_graph
 from slackwater.graph.batch import NOTE_VALUE
+from tests.libraries.s3 import S3
 
 MODULES = Modules({})
 VALUES = [
@@ -109,6 +111,34 @@ def test_a_changed_file_changes_the_name_in_whatever_form_it_is_given(given, tmp
     assert names_of(graph, ["x"], modules) == before
     path.write_text("newer")
     assert names_of(graph, ["x"], modules) != before
+
+
+def test_an_object_is_looked_up_only_through_a_file_system_that_its_task_is_given(monkeypatch):
+    s3fs, url = pytest.importorskip("s3fs"), "s3://bucket/tables/rates"
+    asked, listed = [], set()
+
+    def name(*arguments):
+        return names_of({"x": Task("x", describe, *arguments)}, ["x"])
+
+    with S3() as s3:
+        options = s3.options | {"secret": "half/of/secret"}
+        system, list_folder = s3fs.S3FileSystem(**options), s3fs.S3FileSystem._lsdir
+
+        def note(self, folder, *args, **kwargs):
+            listed.add(folder)
+            return list_folder(self, folder, *args, **kwargs)
+
+        monkeypatch.setattr(s3fs.S3FileSystem, "_lsdir", note)
+        for arguments in [fsspec.open(url, **options)], [system, url]:
+            system.pipe(url, b"old")
+            before = name(*arguments)
+            assert name(*arguments) == before
+            system.pipe(url, b"new")
+            assert name(*arguments) != before
+        assert listed == {"bucket/tables"}
+        s3.before = lambda *request: asked.append(request)
+        assert name(url, options) == name(url, options)
+        assert not asked
 
 
 def test_a_file_keeps_its_first_version_only_if_a_task_may_have_made_it_or_added_to_it(tmp_path):

@@ -195,6 +195,27 @@ def test_a_task_with_effects_runs_again_if_its_input_has_grown(night):
     )
 
 
+def test_a_run_says_once_which_grown_files_it_takes_for_its_tasks_work(night, tmp_path):
+    for name in "log", "input", "same":
+        (tmp_path / name).write_text("head ")
+    night(
+        """
+        import contextlib, io
+
+        with contextlib.redirect_stderr(said := io.StringIO()):
+            for row in 1, 2:
+                client.submit(append, FOLDER / "log", row).result()
+            for name in "input", "same":
+                client.submit(shutil.copy, FOLDER / name, FOLDER / f"{name}.copy").result()
+        append(FOLDER / "input", "row")
+        lose()
+        named = [line.split()[1] for line in said.getvalue().splitlines() if "has grown" in line]
+        assert named == [str(FOLDER / "log"), str(FOLDER / "input")], said.getvalue()
+        """
+    )
+    assert (tmp_path / "log").read_text() == "head 1 2 "
+
+
 def test_stages_that_meet_in_files(night, tmp_path):
     for name in "first", "differs":
         (tmp_path / name).mkdir()

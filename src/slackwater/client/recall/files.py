@@ -53,6 +53,12 @@ def _is_remote(system: Any) -> bool:
     )
 
 
+def _texts_in(options: object) -> list[str]:
+    if isinstance(options, dict):
+        return [text for each in options.values() for text in _texts_in(each)]
+    return [options] if isinstance(options, str) else []
+
+
 class FileNotes:
     """How a script's files were when it first named them, in any of its runs.
 
@@ -62,6 +68,7 @@ class FileNotes:
 
     def __init__(self, stored: bytes, began: float) -> None:
         self.doubted: set[str] = set()
+        self.grown: set[str] = set()  # those of them that were added to
         self._first: dict[int, list[int]]
         self._first = {path: rest for path, *rest in _NOTE.iter_unpack(stored)}
         self._inherited = set(self._first)
@@ -107,6 +114,8 @@ class FileNotes:
                 return was
             may_have_grown = tail >= 0 and (size > length or size == length <= TAIL_BYTES)
             if not (was and version) or (may_have_grown and _tail(path, length) == tail):
+                if was and size > length and path not in self.doubted:
+                    self.grown.add(path)
                 self.doubted.add(path)
                 return was
             if tail == _MADE:
@@ -142,8 +151,11 @@ class Files:
         if system is None and not any(each.writes for each in parts):
             for each in parts if self._opens_folders else ():
                 stamps += filter(None, map(self._folder, each.paths))
-        elif not is_listed and _is_remote(system):
+        elif system is not None and not is_listed and _is_remote(system):
             paths = [path for each in parts for path in (*each.reads, *each.paths) if "/" in path]
+            if "s3" in system.protocol:  # its endpoint and its secret are no objects
+                options = _texts_in(system.storage_options)
+                paths = [each for each in paths if each not in options]
             stamps += filter(None, (self._remote(system, path) for path in paths))
         return hash(tuple(stamps)) if stamps else 0
 

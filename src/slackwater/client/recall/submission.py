@@ -301,6 +301,12 @@ class Submission:
             return False
         if finding == Finding.HAD_EFFECT:
             run.left.update(path for each in name.parts for path in (*each.paths, *each.writes))
+            for path in sorted(self._notes.grown.intersection(paths)):
+                self._notes.grown.discard(path)
+                run.say(
+                    f"{path} has grown since an earlier run. That is taken for its tasks' work, "
+                    "so those with side effects don't run again, even if they only read it"
+                )
         doubted = self._notes.doubted.intersection(paths)
         return finding == Finding.UNFINISHED or doubted <= run.left
 
