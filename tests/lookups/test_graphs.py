@@ -115,12 +115,3 @@ def test_a_shuffled_merge_builds_one_index_for_each_output(monkeypatch, repeats)
     small = one(table(keys, repeats), 2)
     merged = parts(lambda: sales(keys, 12).merge(small, on="k", broadcast=False, npartitions=3), 1)
     assert len(built) == len(merged) == 3
-
-
-@pytest.mark.xfail(
-    pd.__version__.startswith("2.2."),
-    reason="journal/bugs/merged-blocks-differ-on-pandas-2.md",
-    strict=True,
-)
-def test_a_shuffled_merge_has_dasks_blocks(monkeypatch):
-    test_a_shuffled_merge_uses_the_index_that_measured_it(monkeypatch, 0)

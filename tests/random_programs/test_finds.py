@@ -95,11 +95,6 @@ def test_levels_of_totals_that_fit_one_batch_are_in_the_order_of_their_rows(monk
     assert programs.check(monkeypatch, random.Random(0), build, cap=30_000)["_Totals"]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/batches-change-the-spacing-of-labels.md",
-)
 def test_a_level_of_even_times_gains_no_freq(tmp_path, monkeypatch):
     times = pd.to_timedelta(np.random.default_rng(0).integers(0, 400, 3000), "us")
     rows = pd.DataFrame({"k": times, "j": 1, "x": 1.0}).set_index(["k", "j"])
@@ -111,3 +106,13 @@ def test_a_level_of_even_times_gains_no_freq(tmp_path, monkeypatch):
     monkeypatch.setattr(sizes, "memory_limit", lambda: 30_000)
     got, wanted = (parts(build, hops)[0].index.levels[0] for hops in (1, 0))
     assert got.freq == wanted.freq
+
+
+@pytest.mark.parametrize("ascending", [True, False])
+def test_a_sort_of_sorted_rows_keeps_their_range(ascending, monkeypatch):
+    def build():
+        return dd.from_pandas(pd.DataFrame({"k": np.arange(3000), "x": 1.0}), 1).sort_values(
+            "k", ascending=ascending
+        )
+
+    assert programs.check(monkeypatch, random.Random(0), build, cap=30_000)["_Sorted"]

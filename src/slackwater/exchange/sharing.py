@@ -110,7 +110,8 @@ def regrouped(frame: Any, groups: Groups, in_rows: Container[int] = ()) -> Any:
     blocks = Blocks(common(groups, alike), dtypes, len(frame), in_rows=in_rows)
     for place, (_, column) in enumerate(frame.items()):
         blocks.put(place, column.reset_index(drop=True))
-    made = blocks.frame().set_axis(frame.index).set_axis(frame.columns, axis=1)
+    made = blocks.frame()
+    made.index, made.columns = frame.index, frame.columns  # pandas 2's `set_axis` joins blocks
     return made.__finalize__(frame)
 
 

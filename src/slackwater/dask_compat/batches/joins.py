@@ -247,7 +247,7 @@ class _Merged(Source):
                     if self._widest.index.names != merged.index.names:
                         raise CannotSliceError
                     if not are_alike(widest, self._widest):
-                        self._widest = first_row(widest)
+                        self._widest = first_row(merged if are_alike(widest, merged) else widest)
                         raise AgainError
                 merged = _with_types_of(self._widest, merged)
             yield merged
@@ -264,6 +264,10 @@ def _have_other_categories(one: Any, other: Any) -> bool:
 
 def _with_types_of(sample: Any, frame: Any) -> Any:
     groups, in_rows = sharing.groups_of(frame), sharing.by_rows(frame)  # a block is widened as one
+    dtypes = list(frame.dtypes)
+    for joined in sharing.groups_of(sample):  # pandas 2 then joins a side's blocks of one type
+        if len({dtypes[at] for at in joined}) > 1:
+            groups = [*(each for each in groups if not {*each} & {*joined}), joined]
     widen(frame, sample)
     if not same_dtype(frame.index.dtype, sample.index.dtype):
         frame.index = frame.index.astype(sample.index.dtype)

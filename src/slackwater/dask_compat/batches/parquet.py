@@ -46,7 +46,7 @@ def read_parquet(reader: Any, parts: list[Any], column: Any, are_joined: bool) -
         found = [_measured(reader, piece[0], piece[1], footer) for piece, footer in pairs]
         rows, size = map(sum, zip(*found, strict=True))
         if PEAK * size > sizes.room():
-            source.row_bytes = size // rows + 1
+            source.row_bytes, source.has_unspaced_levels = size // rows + 1, len(parts) == 1
             source.tags = {e.file.version.path: e.file.version.tag for e in opened or ()}
             return source
         source.opened = opened

@@ -37,6 +37,7 @@ class Source(ABC):
     # If its batches' MultiIndexes differ in their levels, the whole's are sorted, or else these are
     # in the order of its rows.
     has_levels_in_order = False
+    has_unspaced_levels = False  # the whole's have no `freq`, which joining batches' would infer
     is_cheap = False  # to have again: no dearer than reading a spool
     settled: Spooled | None = None  # a partition of which it has the rows, with the same types
 
@@ -391,8 +392,11 @@ class Table:
 
     def like(self, sample: Any, index: Any) -> Any:
         """A frame with the sample's columns, or a series with its name."""
-        whole = self.frame().set_axis(index)
-        whole = whole.iloc[:, 0] if sample.ndim == 1 else whole.set_axis(sample.columns, axis=1)
+        whole = self.frame()
+        whole.index = index  # pandas 2's `set_axis` joins blocks
+        if sample.ndim == 1:
+            return whole.iloc[:, 0].copy(deep=False).__finalize__(sample)
+        whole.columns = sample.columns
         return whole.__finalize__(sample)
 
 
@@ -401,6 +405,7 @@ class _Labels:
 
     def __init__(self, spooled: Spooled, rows: int) -> None:
         self._like, self._is_in_order = index_of(spooled.sample), spooled.has_levels_in_order
+        self._is_unspaced = spooled.has_unspaced_levels
         self._runs: list[tuple[Any, list[Any]]] = []  # a MultiIndex, and the codes in its levels
         is_flat = not isinstance(self._like, pd.MultiIndex)
         self._table = Table(labels_in(self._like), [], set(), rows) if is_flat else None
@@ -418,11 +423,17 @@ class _Labels:
             labels = self._table.frame()[0].array
             return pd.Index(labels, self._like.dtype, False, self._like.name, tupleize_cols=False)
         first, *others = (_with_codes(like, list(np.hstack(codes))) for like, codes in self._runs)
-        if not (others and self._is_in_order):
-            return first.append(others) if others else first
+        if not others:
+            return first
+        if not self._is_in_order:
+            whole = first.append(others)
+            if self._is_unspaced:
+                levels = [unspaced(e) if e.dtype.kind in "mM" else e for e in whole.levels]
+                return whole.set_levels(levels, verify_integrity=False)
+            return whole
         united = (_united([first, *others], at) for at in range(first.nlevels))
-        codes, levels = zip(*united, strict=True)
-        return pd.MultiIndex(levels, codes, names=first.names, verify_integrity=False)
+        codes, labels = zip(*united, strict=True)
+        return pd.MultiIndex(labels, codes, names=first.names, verify_integrity=False)
 
 
 def _united(indexes: list[Any], level: int) -> tuple[Any, Any]:

@@ -235,6 +235,7 @@ class _Pass:
         spooled = {key: Spooled(self._spacings[key], each) for key, each in readers.items()}
         for each in spooled.values():
             each.has_levels_in_order = self._source.has_levels_in_order
+            each.has_unspaced_levels = self._source.has_unspaced_levels
         for batch in self._batches():
             values, doubled, count = self._values(batch), None, count + 1
             for key, each in spooled.items():

@@ -129,14 +129,21 @@ class _Sorted(Source):
         self._labels = rows.spacing.as_range(None) if rows.spacing.is_range else None
 
     def batches(self) -> Iterator[Any]:
-        batches = map(self._as_taken, self._buckets())
+        batches = self._as_taken(self._buckets())
         return numbered(e.rename_axis(None) for e in batches) if self._is_numbered else batches
 
     def doubled(self, batch: Any) -> Any:
         return twice(batch, self._in_rows)
 
-    def _as_taken(self, batch: Any) -> Any:
-        if (labels := self._labels) is not None:  # what is taken of a range may be one
-            places = (batch.index.to_numpy() - labels.start) // labels.step
-            batch.index = labels.take(places).rename(batch.index.name)
-        return sharing.arranged(batch, self._groups, self._in_rows)
+    def _as_taken(self, batches: Iterator[Any]) -> Iterator[Any]:
+        """What is taken of a range may be one. In pandas 2 it is only if no row has moved."""
+        end = 0
+        for batch in batches:
+            start, end = end, end + len(batch)
+            if (labels := self._labels) is not None:
+                places = (batch.index.to_numpy() - labels.start) // labels.step
+                has_stayed = np.array_equal(places, np.arange(start, end))
+                taken = labels[start:end] if has_stayed else labels.take(places)
+                batch.index = taken.rename(batch.index.name)
+            batch = sharing.arranged(batch, self._groups, self._in_rows)
+            yield batch
