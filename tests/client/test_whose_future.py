@@ -1,5 +1,6 @@
 """Which client a future belongs to, and which futures are the same."""
 
+import gc
 from types import SimpleNamespace
 
 import dask.array as da
@@ -81,6 +82,21 @@ def test_so_can_one_in_what_a_fetch_raises(fleet, cluster, fetch, has_ended):
         with pytest.raises(ValueError, match="Future") as raised:
             fetch(outer)
         assert raised.value.args[0].result(60) == 1
+
+
+def test_a_future_in_an_exception_outlives_the_task_that_raised_it(fleet):
+    client = fleet.start(1)
+
+    def fail():
+        raise ValueError(get_client().submit(abs, -1))
+
+    def let_go():
+        gc.collect()
+        return get_client().submit(abs, -2).result()  # so the release has arrived
+
+    wait([outer := client.submit(fail)], 60)
+    assert client.submit(let_go).result(60) == 2
+    assert outer.exception(60).args[0].result(60) == 1
 
 
 @pytest.mark.parametrize("releases", [False, True])

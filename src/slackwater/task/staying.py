@@ -87,6 +87,10 @@ def _stub(order: Execute, call: Call) -> Serialized:
 def keep_referents(key: int) -> None:
     """Has the scheduler keep the futures in a result, before this process lets go of them."""
     kept.pop(key, None)  # of an earlier run
+    keep_pickled_futures(key)
+
+
+def keep_pickled_futures(key: int) -> None:
     if worker.task is not None and worker.task.at_result:
         for reply in [tell(key) for tell in worker.task.at_result]:
             reply.result()
