@@ -126,16 +126,6 @@ def test_slices_give_what_dask_gives(monkeypatch, seed, use, cap):
     assert run.called
 
 
-@pytest.mark.skipif(not pd.__version__.startswith("2.2."), reason="a case of the test above")
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/batches-change-the-spacing-of-labels.md",
-)
-def test_a_merge_with_no_rows_has_a_range_on_pandas_2(monkeypatch):
-    test_slices_give_what_dask_gives(monkeypatch, 149, "among", 7_000)
-
-
 def hours(n, zone, unit="us"):
     return pd.DatetimeIndex(n.astype("M8[h]").astype(f"M8[{unit}]"), tz="UTC").tz_convert(zone)
 

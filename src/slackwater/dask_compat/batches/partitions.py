@@ -152,7 +152,10 @@ def widen(frame: Any, like: Any) -> None:
 
 def first_row(value: Any) -> Any:
     """A copy, which keeps no more of the value alive."""
-    return value.take(range(min(len(value), 1)))
+    row = value.take(range(min(len(value), 1)))
+    if len(value) or type(index_of(row)) is type(index := index_of(value)):
+        return row
+    return index if value is index else row.set_axis(index)  # pandas 2's `take` has lost a range
 
 
 def index_of(value: Any) -> Any:
