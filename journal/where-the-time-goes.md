@@ -91,3 +91,9 @@ The first tail turned out to be [reads that nobody stole](tails.md). Tiny fetche
 **The question.** Idle workers now [steal reads and level by machine](tails.md), tiny fetches open more links, and a file
 [costs less CPU](lake-night-cpu.md). The first tail showed only at full width, in no simulation and not on 256 workers. Is it gone, and
 what sets the night's length now?
+
+**It gave no table.** At `39d47152`, on as many machines, the night had not ended when their time ran out, at least 110 s after it began.
+The benchmark writes its record only at the end, and its `--limit` was longer than the time that was left. That was our mistake.
+The scheduler's log has 47 pauses, where the first run had none: 27 for slow disks, and 20 for full ones, on three machines.
+
+**The next question.** Was that the build, or that day's disks? Both builds run in turn on twelve machines.
