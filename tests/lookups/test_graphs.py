@@ -115,3 +115,13 @@ def test_a_shuffled_merge_builds_one_index_for_each_output(monkeypatch, repeats)
     small = one(table(keys, repeats), 2)
     merged = parts(lambda: sales(keys, 12).merge(small, on="k", broadcast=False, npartitions=3), 1)
     assert len(built) == len(merged) == 3
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_an_outer_merge_that_widens_both_sides_has_dasks_blocks(monkeypatch, order):
+    large = pd.DataFrame({"k": np.random.default_rng(0).integers(0, 60, 6000), "a": 1, "u": 0.5})
+    small = pd.DataFrame({"k": np.arange(3, 63), "b": 1, "v": 0.5})
+    left, right = (one(each, 8) for each in (large, small)[::order])
+    monkeypatch.setattr(sizes, "memory_limit", lambda: 150_000)
+    merged = left.merge(right, "outer", on="k", broadcast=False, npartitions=2)
+    check(lambda: merged, describe_with_blocks, all_hops=[1])

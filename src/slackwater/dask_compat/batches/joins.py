@@ -247,7 +247,7 @@ class _Merged(Source):
                     if self._widest.index.names != merged.index.names:
                         raise CannotSliceError
                     if not are_alike(widest, self._widest):
-                        self._widest = first_row(merged if are_alike(widest, merged) else widest)
+                        self._widest = _with_blocks_of(first_row(widest), self._widest, merged)
                         raise AgainError
                 merged = _with_types_of(self._widest, merged)
             yield merged
@@ -260,6 +260,18 @@ def _have_other_categories(one: Any, other: Any) -> bool:
     """Dask makes a column categorical if its `meta` says so, from the values that it is given."""
     pairs = zip(one.dtypes, other.dtypes, strict=False)
     return any(a.name == b.name == "category" and not same_dtype(a, b) for a, b in pairs)
+
+
+def _with_blocks_of(row: Any, earlier: Any, merged: Any) -> Any:
+    """An outer merge's two sides may be widened by different slices, and each shows its blocks."""
+    if are_alike(row, merged):
+        return first_row(merged)
+    pairs = enumerate(zip(row.dtypes, earlier.dtypes, strict=True))
+    widened = {at for at, pair in pairs if not same_dtype(*pair)}
+    groups = [each for each in sharing.groups_of(merged) if widened & {*each}]
+    taken = widened.union(*groups)
+    groups += [each for each in sharing.groups_of(earlier) if not taken & {*each}]
+    return sharing.regrouped(row, groups)
 
 
 def _with_types_of(sample: Any, frame: Any) -> Any:
