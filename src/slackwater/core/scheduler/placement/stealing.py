@@ -6,11 +6,13 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from heapq import heappop, heappush
 from itertools import chain, islice
+from math import inf
 
 from slackwater.core.scheduler.placement.backlogs import Backlogs
 from slackwater.core.scheduler.placement.constraints import may_move
 from slackwater.core.scheduler.placement.estimate import ending, missing_bytes
 from slackwater.core.scheduler.placement.lanes import hot_inputs
+from slackwater.core.scheduler.placement.queues import rank
 from slackwater.core.scheduler.placement.shares import Share
 from slackwater.core.scheduler.placement.teams import (
     has_team,
@@ -89,8 +91,7 @@ class Stealing:
                     break
             else:
                 self.stuck.add(worker)
-                queued = islice(running, worker.slots, None)
-                keys = [t.key for t in queued if not (t.reserves or _gathers(t))]
+                keys = [t.key for t in _may_be_queued(worker) if not (t.reserves or _gathers(t))]
                 if keys and worker not in earlier:
                     cluster.recall(worker, keys)
 
@@ -241,6 +242,16 @@ class Stealing:
         if is_far and size:
             links[victim.host] = links[thief.host] = cluster.now + copying
         return True
+
+
+def _may_be_queued(worker: Worker) -> list[Task]:
+    """A task may have passed those that were sent before it. Recalling a running one is harmless."""
+    sent = list(worker.assigned.values())
+    first, later = sent[: worker.slots], sent[worker.slots :]
+    soonest = min(map(rank, later), default=inf)
+    sessions = {each.group.session for each in later}
+    passed = (each for each in first if soonest < rank(each) or sessions - {each.group.session})
+    return [*passed, *later]
 
 
 def _gathers(task: Task) -> bool:
