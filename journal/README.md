@@ -25,6 +25,8 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [other-peoples-libraries](other-peoples-libraries.md) | Running XGBoost, LightGBM, dask-ml and xarray unchanged | |
 | [folded-layers](folded-layers.md) | A layer as one task with columns | |
 | [looping-clients](looping-clients.md) | A client that takes results one at a time | |
+| [laptops](laptops.md) | A client on macOS or Windows, behind a firewall | |
+| [names-of-tasks](names-of-tasks.md) | One name for a task, for restarted scripts and the cache | |
 
 ## The scheduler
 
@@ -50,6 +52,8 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [sick-machines](sick-machines.md) | Giving slow machines less work, and finding a slow link in an exchange | |
 | [gangs-and-resources](gangs-and-resources.md) | Tasks that need more than a slot | |
 | [full-cluster](full-cluster.md) | Quotas, and who gets the last of the room | |
+| [wide-night](wide-night.md) | A join of 300,000 files | |
+| [tails](tails.md) | Reads that nobody stole, and levelling by machine | |
 
 ## Copies and spilling
 
@@ -90,6 +94,7 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [column-encodings](column-encodings.md) | Short forms for a shuffle's columns | |
 | [shared-dictionaries](shared-dictionaries.md) | Categories in a shuffle | |
 | [batches](batches.md) | Partitions that are larger than a worker | |
+| [group-by-kernels](group-by-kernels.md) | Numbering and adding up a group-by's rows | |
 
 ## Task processes
 
@@ -120,6 +125,7 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [paging](paging.md) | Paging a task's own memory | |
 | [object-storage](object-storage.md) | Keeping cores busy on object storage | |
 | [imports-ahead](imports-ahead.md) | Importing libraries ahead of a new worker's tasks | |
+| [actors](actors.md) | Actors | |
 
 ## Second runs and effects
 
@@ -157,6 +163,8 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [tokens](tokens.md) | A token for each user | |
 | [limits](limits.md) | Where the manual says less than the promises, and why | |
 | [transport-security](transport-security.md) | TLS with nothing but the token | Every handshake in the scheduler's process, by [link-processes](link-processes.md) |
+| [zones](zones.md) | Copies and quorums across zones | |
+| [tokens](tokens.md) | Keeping users from becoming operators | |
 
 ## The service
 
@@ -189,3 +197,5 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [advice-and-progress](advice-and-progress.md) | Advice and progress that follow the work | |
 | [looking-into-tasks](looking-into-tasks.md) | Stacks, profiles and logs while every slot is busy | |
 | [where-the-time-goes](where-the-time-goes.md) | Where the lake night's time goes, on 2,000 workers | |
+| [lake-night-cpu](lake-night-cpu.md) | What the lake night's cores do | |
+| [tests-that-fail-at-random](tests-that-fail-at-random.md) | Why tests failed now and then | |

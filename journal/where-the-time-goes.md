@@ -97,3 +97,26 @@ The benchmark writes its record only at the end, and its `--limit` was longer th
 The scheduler's log has 47 pauses, where the first run had none: 27 for slow disks, and 20 for full ones, on three machines.
 
 **The next question.** Was that the build, or that day's disks? Both builds run in turn on twelve machines.
+
+One run each, today's first, with 96 workers on 96 cores and 2,304 files. Every row was right, and neither had a pause.
+
+| Build | Seconds | Limit | Read, merge, keep | Group and fit | Score and write |
+|---|---|---|---|---|---|
+| `39d47152` | **67.4** | 20.1 | 34.1, 35.1, 35.9 | 40.4, 40.9, 40.9 | 65.4, 67.3, 67.4 |
+| `ee134118` | 77.2 | 15.8 | 37.0, 38.2, 39.1 | 45.4, 45.6, 45.6 | 73.2, 77.1, 77.2 |
+
+The phases have the times of half the machines, 90% and the last. The same work on the same machines gave both limits, so that figure is
+good only to a quarter. Up to the 90%, today's build spent its time thus:
+
+| Phase | Slots | Workers' cores busy | Disks busy | MB/s a machine sends | Scheduler busy |
+|---|---|---|---|---|---|
+| Read, merge, keep | All run, and some are lent. 10% wait for copies | 75% | 27% | 11 | 31% |
+| Group and fit | 7% run, 35% wait for copies, 58% have no task | 22% | 2% | 81 | 17% |
+| Score and write | All run, and some are lent | 64% | 15% | 19 | 24% |
+
+The last tenth's cores were 7 to 13% slower. In scoring they had 11 slot-seconds more to do, against 57 before. So at this size the tails
+are small, and what stands in the way is CPU for each file.
+
+**So the build is faster at 96 workers, and the run on 2,000 is unexplained.** Slow hosts would explain its slow disks. A full disk takes
+about twice a machine's share of the parts, which the new stealing could bring about only at width. That is a guess. The next run of that size
+must come first in its budget, with a `--limit` that ends it in time.

@@ -6,23 +6,15 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 Worst first.
 
-- [Both copies of a result can be in one zone, and are lost with it](lost-zone-takes-both-copies.md)
+- [A restarted script does not repeat a task with side effects whose input file has grown](restarted-writer-misses-a-grown-input.md)
 - [Threads whose page faults are not counted can pass a small cap](uncounted-threads-pass-the-cap.md)
 - [With a tied plugin, tasks that start tasks fail once every worker has one waiting](tied-plugin-fails-nested-tasks.md)
 - [With a tied plugin, a task that waits for `client.run` or another task unseen never ends](tied-plugin-holds-up-a-call.md)
 - [Shuffles in a row never end under constant losses, with little disk and no store](shuffles-with-little-room-never-end.md)
-- [A paged task that sweeps its memory many times neither ends nor fails soon](paged-task-crawls-and-does-not-fail.md)
-- [A paged task waits for ever on a hung disk that nothing else uses](paged-task-hides-a-hung-disk.md)
-- [Batches that wait on disk are not held to `spill_limit`](spools-pass-the-spill-limit.md)
 - [A loop of persists keeps every task, if its results have over 1 GiB](large-loop-keeps-every-task.md)
-- [If every worker has had SIGTERM, a script that waits for another client's task never ends](last-worker-waits-for-anothers-task.md)
-- [A task that is wrongly expected to be large never starts beside one that polls for it](guessed-need-starves-a-task.md)
-- [When most machines vanish at once, their tasks wait five minutes, even if they have no effects](pure-tasks-wait-five-minutes.md)
-- [A script that is restarted computes everything again](lost-script-repeats-the-night.md)
-- [`scatter` and `replicate` can return with both copies on one machine](late-worker-misses-a-second-copy.md)
-- [A skewed merge that can't be sliced exactly must fit whole](some-skewed-merges-must-fit-whole.md)
+- [Off Linux, a local scheduler refuses a dataframe that is already planned](laptop-refuses-a-planned-frame.md)
 - [A large inventory takes more than one policy cycle](large-inventory-takes-cycles.md)
-- [Several disks that slow down late in a shuffle hold it up](disks-that-slow-late-hide-each-other.md)
+- [The first writer after a wide shuffle stalls the scheduler](first-writer-marks-its-lineage-in-one-turn.md)
 - [Tasks with side effects that wait for each other are held up in turn](writers-that-meet-wait-in-turn.md)
 - [A large cache is filled again for every task whose key has a new prefix, and for every new client](cache-is-filled-for-every-new-name.md)
 
@@ -105,8 +97,11 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A bag's groups arrived empty](bags-groups-arrive-empty.md)
 - [Task processes mix up their positions in a bare descriptor that is read and written](bare-descriptor-has-one-position.md)
 - [`get(batch=3)` hung on a queue of two](batch-above-maxsize-hangs.md)
+- [A partition that was made in batches knew more or less of its labels' spacing](batches-change-the-spacing-of-labels.md)
 - [A merge in batches gave floats where one machine gives categories](batches-of-a-merge-lost-a-category.md)
+- [Rows of a large file went to other partitions of a sort than on one machine](batches-of-a-sort-went-to-other-partitions.md)
 - [More of a user's functions ran at once than there were slots](blocked-borrowers-pass-the-slots.md)
+- [`text_blocks_to_pandas` failed if it was given bytes](blocks-of-text-in-memory-fail.md)
 - [A chain of brief tasks gets a fraction of its share](brief-chain-waits.md)
 - [A stopping worker gives up its results at the first failed write](brief-disk-fault-abandons-save.md)
 - [A moment's loss of capacity fails an exchange at once](brief-shortage-fails-exchange.md)
@@ -195,6 +190,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A deposed leader read its settings again, and could lead alone](deposed-leader-rereads-settings.md)
 - [No one could stop a second run whose client had gone](deserted-second-run-cannot-be-cancelled.md)
 - [A second run that differs clears a job's folder, and nothing fills it again](discarded-run-leaves-files-deleted.md)
+- [Several disks that slowed down late in a shuffle held it up](disks-that-slow-late-hide-each-other.md)
 - [SIGUSR1 to all of a worker's processes kills its tasks](dismissal-kills-tasks.md)
 - [A retiring worker offers a result only to the emptiest worker, though that has no room](drain-asks-only-the-emptiest-worker.md)
 - [256 results that can't move keep all later ones on a retiring worker](drain-stops-at-unmovable-results.md)
@@ -278,11 +274,13 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A script that had exited ran again after a long outage](finished-script-runs-again-after-an-outage.md)
 - [A writer that had been reported finished ran again](finished-writer-awaits-its-save.md)
 - [A fired task lost its persisted argument when its client closed](fired-task-loses-persisted-input.md)
+- [Behind a firewall, each result cost a timeout](firewall-costs-a-timeout-for-each-result.md)
 - [A plain merge crashes the scheduler, and its state folder never opens again](first-merge-crashes-the-scheduler.md)
 - [The first of a plugin's teardowns takes away what the others need](first-teardown-spoils-the-rest.md)
 - [A library hangs its task if its constructor waits for a thread that sleeps](first-wait-deadlocks-loading.md)
 - [After a long outage, the first worker back repeats the tasks that the others had finished](first-worker-back-repeats-the-others-tasks.md)
 - [A user whose minimum is their maximum keeps the worker with the GPU](fixed-share-keeps-the-gpu-worker.md)
+- [Reading 16 files or more through Arrow's file system could fail](folded-fragments-are-taken-for-numbers.md)
 - [`--follow` shows output and ends that are not on record](follow-tells-an-unrecorded-end.md)
 - [A test of forks hung now and then](fork-test-hangs.md)
 - [A forked child's client hung](forked-client-hangs.md)
@@ -305,6 +303,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A full worker's tasks start again elsewhere, unannounced](full-worker-repeats-a-task.md)
 - [An unmarked call's effect is repeated with the chain that it is fused into](fused-call-repeats-its-effect.md)
 - [`Future(key)` and a failed `retire` gave misleading errors](future-from-a-key.md)
+- [A future in a task's exception was released](future-in-an-exception-is-released.md)
 - [A gang runs twice if its workers die with the scheduler](gang-runs-twice-after-a-reboot.md)
 - [A gang that can never fit waits for as long as anything is booked](gang-that-cannot-fit-waits-for-ever.md)
 - [Gangs ignore the quota](gangs-ignore-the-quota.md)
@@ -315,10 +314,13 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A script's global keeps only one task's additions](global-keeps-one-tasks-additions.md)
 - [`X.T @ X` differed in its last digits beside another product](gram-matrix-differs.md)
 - [Building a graph fails while another thread imports `distributed`](graph-fails-while-distributed-loads.md)
+- [`groupby(...).cov()` and `corr()` failed](grouped-covariance-fails.md)
 - [Of two tasks that outgrow a worker together, one starts again](growing-task-repeats-side-effects.md)
 - [On crowded cores, a program with no gate passed its limit by up to 25 MiB](guard-is-slow-for-a-new-program.md)
+- [A task that is wrongly expected to be large never starts beside one that polls for it](guessed-need-starves-a-task.md)
 - [A generator whose state had been restored by hand was seeded afresh in each fork](hand-set-state-is-reseeded.md)
 - [An original is used half way through its second run, if both are on one worker](handed-over-original-diverges.md)
+- [A task that only made a hard link made it again](hard-link-is-no-side-effect.md)
 - [A finaliser that destroys nothing keeps its result in one process](harmless-finaliser-pins-result.md)
 - [An HDF append on a tight disk ruined the file](hdf-append-on-a-full-disk.md)
 - [Tasks ran twice because a healthy machine was swamped](healthy-machines-have-tasks-remade.md)
@@ -365,10 +367,13 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A worker that is killed while a plugin is unregistered loses its rows silently](kill-during-unregistering-loses-rows-silently.md)
 - [A worker that is killed just after an upgrade loses results that 0.3 had on disk](kill-while-unbundling-loses-results.md)
 - [A killed client's unfinished upload takes its user's state quota](killed-clients-upload-takes-the-quota.md)
+- [Killing a worker's idle processes can fail the next task](killed-idle-processes-fail-a-task.md)
 - [A killed worker could ruin a netCDF file](killed-netcdf-writer.md)
 - [A second run that was killed is not repeated if it falls to the original's holder](killed-second-run-is-skipped-at-the-holder.md)
 - [A killed worker left its tasks' programs running](killed-worker-leaves-its-programs.md)
 - [One call's arguments are copied apart through labels and slots](labels-and-slots-are-copied-apart.md)
+- [Off Linux, a local scheduler refused a rechunked array](laptop-refuses-a-rechunked-array.md)
+- [`astype(np.float32)` failed for an array with chunks of over 32 MiB](large-chunks-refuse-numpys-types.md)
 - [A large exception arrives as TaskMemoryError from a small worker](large-exception-is-replaced.md)
 - [Large exceptions took a full node past its cap](large-exceptions-pass-the-cap.md)
 - [A class's large global is hashed for each call](large-global-is-hashed-for-each-call.md)
@@ -379,9 +384,11 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A value that only an absent worker could hold is refused](larger-worker-away-fails-scatter.md)
 - [A pause or restart of the largest worker fails the tasks that only it can hold](larger-worker-away-fails-task.md)
 - [A job that finishes just before a crash can be missing from the history](last-job-missing-from-history.md)
+- [A job's last task was sent to each next machine to be lost](last-task-follows-the-losses.md)
 - [A teardown that fails as its worker exits is only logged](last-teardown-fails-unheard.md)
 - [With a store, the last worker drops the only good copy of a scattered value](last-worker-drops-only-good-literal.md)
 - [With a store, the last worker drops small results that the journal lacks](last-worker-drops-unjournalled-results.md)
+- [If every worker has had SIGTERM, a script that waits for another client's task never ends](last-worker-waits-for-anothers-task.md)
 - [The tasks of a cluster's last workers waited 300 s after those had ended](last-workers-tasks-wait-after-their-end.md)
 - [The last writer of an SQLite file added its rows again](last-writer-adds-its-rows-again.md)
 - [The last writer of a shared file owns all of it](last-writer-owns-a-shared-file.md)
@@ -394,6 +401,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A store that first answers long after a restore stops new jobs](late-store-stops-new-jobs.md)
 - [An unregistered plugin's slow teardown removes the next plugin's folder](late-teardown-removes-successors-folder.md)
 - [A worker that returns long after a restore stops new jobs](late-witness-stops-new-jobs.md)
+- [`scatter` and `replicate` could return with both copies on one machine](late-worker-misses-a-second-copy.md)
 - [A script that is cut short drops the fired tasks of one that it submitted](launchers-end-drops-childs-fired-tasks.md)
 - [A refused command makes the scheduler log a frame that can't be decoded](leader-logs-a-question-as-garbage.md)
 - [A leader waits for ever for a silent standby that it had gone on without](leader-waits-for-lost-standby.md)
@@ -404,12 +412,14 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An installed library keeps another job's version of a shipped package](library-keeps-another-jobs-package.md)
 - [A task's pandas options and Dask settings reach another client's tasks](library-options-reach-another-client.md)
 - [LightGBM's trainings are reported as `listening_at`](lightgbm-ranks-lose-their-name.md)
+- [A large CSV file with no line feeds was read a few rows at a time](lines-without-newlines-make-tiny-batches.md)
 - [A generator of an XML document's elements takes minutes](linked-slots-are-walked-for-each-item.md)
 - [A scattered value stays lost beside a standby's whole copy](literal-stays-lost-beside-standby.md)
 - [A script's class can still have old data or globals](load-rewinds-class-elsewhere.md)
 - [`LocalCluster` ignored a `state_dir` from the settings file or the environment](local-cluster-ignores-state-dir.md)
 - [A `LocalCluster` takes a running cluster's scheduler file](local-cluster-takes-the-scheduler-file.md)
 - [A worker's local directory did not exist](local-directory-does-not-exist.md)
+- [A persisted collection that was computed by a local scheduler gave its futures](local-scheduler-returns-futures.md)
 - [The lock of a thread that outlived its task was held twice](lock-of-a-thread-that-outlives-its-task-is-held-twice.md)
 - [A task's lock is never released if its worker and the scheduler restart together](lock-outlives-a-reboot-during-a-restart.md)
 - [A task that logs is recomputed with a wrong value](logging-task-is-recomputed-wrongly.md)
@@ -426,9 +436,12 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A worker's death fails a training](lost-rank-fails-training.md)
 - [A gang does not end if a rank's input is lost with it](lost-rank-waits-for-its-input.md)
 - [What `client.run` did was lost silently with the base and the template](lost-run-goes-unnoticed.md)
+- [A script that is restarted computes everything again](lost-script-repeats-the-night.md)
 - [A lock was given to a waiter whose machine was lost](lost-waiter-is-given-the-lock.md)
+- [Both copies of a result could be in one zone, and were lost with it](lost-zone-takes-both-copies.md)
 - [The memory manager's copies use up a user's quota](managers-copies-use-up-the-quota.md)
 - [Losing many results that differ when remade freezes the scheduler](many-differing-results-freeze-scheduler.md)
+- [`Series.map` of another Dask series failed without `meta`](map-through-a-lazy-series-fails.md)
 - [A task that filled 154 MiB on 32 threads was once refused under a cap of 256](margins-refuse-a-task-that-fills-a-reserve.md)
 - [A stored masked array lost its hard mask, or gained a mask](masked-arrays-change-when-stored.md)
 - [A rechunk of masked arrays was taken to differ when it was made again](masked-rechunk-diverges.md)
@@ -436,6 +449,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An id that a task memoizes for a class is lost with no error](memoized-id-is-lost.md)
 - [A writing task that is too large is not always told the cap](memory-error-omits-the-cap.md)
 - [An unoptimised graph lost the step after a merge](merge-then-mean-loses-its-key.md)
+- [On pandas 2.2, a shuffled merge's columns shared other blocks than Dask's](merged-blocks-differ-on-pandas-2.md)
 - [A write of over a million parts is refused](million-parts-cannot-be-written.md)
 - [A worker whose preload failed ran tasks without it](misspelt-preload-is-accepted.md)
 - [Scripts and tasks' clients hang when the scheduler moves to another address](moved-scheduler-hangs-scripts.md)
@@ -471,6 +485,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A job stored by 0.4 takes another team's named workers](old-job-takes-named-workers.md)
 - [After etcd is restored, an old standby leads without asking the other standby](old-standby-leads-past-third.md)
 - [A lost `once` task's error waits behind a busy worker](once-error-waits-for-a-slot.md)
+- [A large group-by with few groups could have its index's levels in another order](one-batch-of-totals-sorts-its-levels.md)
 - [One long task had a healthy worker called slow](one-long-task-is-a-slow-worker.md)
 - [A bag of one partition with its own generators can't be reduced twice](one-partition-generator-is-refused.md)
 - [One pause or cut of 3 to 4 s fails a training](one-pause-fails-training.md)
@@ -493,6 +508,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [One user's `replicate` filled another's quota](others-copies-fill-my-quota.md)
 - [Another user's task destroyed a result that stayed in its process](others-task-destroys-unpicklable-result.md)
 - [A task that raised while the scheduler was away ran again](outage-repeats-a-task-that-raised.md)
+- [A task waited for ever behind a stuck one, beside idle workers](overtaken-task-waits-behind-a-stuck-one.md)
 - [With Arrow's file system, `overwrite=True` cleared the working folder, or the folder being read](overwrite-slips-past-dasks-guards.md)
 - [One client's task that must be redone keeps results from every other client](owed-task-holds-up-other-clients.md)
 - [A result that was made again is withheld for a task that is tied to a dead worker](owed-task-waits-for-a-dead-worker.md)
@@ -502,6 +518,8 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A user with her own token could not start a `LocalCluster`](own-token-breaks-local-cluster.md)
 - [A task with a package fails on a worker whose spill disk has just filled](package-fails-on-a-full-spill-disk.md)
 - [An installed package that asked for the thread's id in set-up gets that id in every slot](package-keeps-set-ups-thread-id.md)
+- [A paged task that sweeps its memory many times neither ends nor fails soon](paged-task-crawls-and-does-not-fail.md)
+- [A paged task waits for ever on a hung disk that nothing else uses](paged-task-hides-a-hung-disk.md)
 - [A dataset could not be made again after an upgrade of pandas](pandas-upgrade-loses-datasets.md)
 - [A task that reaches a parent as it forks is not watched](parents-first-task-is-not-watched.md)
 - [A partial copy of the store counts as whole](partial-copy-of-the-store.md)
@@ -523,6 +541,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A plugin that exited failed every user's tasks](plugin-exit-fails-everyones-tasks.md)
 - [A plugin that was registered again was not set up](plugin-registered-again-is-not-set-up.md)
 - [Rows that a plugin has gathered are lost silently](plugin-rows-are-lost.md)
+- [After a power cut, a large fleet was idle for half a minute](power-cut-idles-a-fleet.md)
 - [A power cut could lose a state folder whose parents were new](power-cut-loses-new-folder.md)
 - [A preload script was skipped if its name was taken](preload-script-never-runs.md)
 - [What tasks print during a scheduler's restart vanishes](prints-vanish-in-a-restart.md)
@@ -531,6 +550,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A job's progress falls back when a slower stage begins](progress-falls-back.md)
 - [A future that a dataset holds twice comes back as two that are not equal](published-future-loses-its-identity.md)
 - [A pure call gave its old result after an edit was uploaded](pure-call-ignores-uploaded-edit.md)
+- [When most machines vanished at once, even their shortest tasks waited five minutes](pure-tasks-wait-five-minutes.md)
 - [A state disk that is nearly full for a moment fails `put` and `set` at once](put-does-not-wait-for-room.md)
 - [A short pause has a job's folder cleared again, and not filled again](put-off-inputs-leave-files-deleted.md)
 - [One malformed upload could replace anyone's literal, or stop the scheduler](put-replaces-anyones-literal.md)
@@ -547,12 +567,14 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A reader's `retry` starts another user's `once` task again](reader-retries-anothers-task.md)
 - [Each reading of a dataset grew the state folder](reading-a-dataset-grows-the-folder.md)
 - [To read a global frame raises `ClassChanged`](reading-a-frame-raises-class-changed.md)
+- [A few workers went on reading files while the rest of the fleet idled](reads-are-not-stolen.md)
 - [A rechunk dropped the masks of blocks with no masked cell](rechunk-drops-empty-masks.md)
 - [A rechunk of masked blocks under a plain `meta` dropped other empty masks than Dask's](rechunk-under-a-plain-meta-drops-empty-masks.md)
 - [Workers that all got SIGTERM did not wait for their replacements](reclaimed-pool-exits-at-once.md)
 - [A reconnection deletes a result that can't be pickled](reconnection-deletes-unpicklable-result.md)
 - [A worker's brief reconnection ends a gang](reconnection-rarely-ends-a-gang.md)
 - [Two shapes of value came back from records unlike from pickle](records-differ-from-pickle.md)
+- [A worker crashed when a gather to disk turned from a holder](redirected-gather-crashes-its-worker.md)
 - [A worker's pause destroys a finished result that lies on another worker](redoing-destroys-irreplaceable-result.md)
 - [A finished insert was redone from another sample](redone-insert-repeats-its-rows.md)
 - [A finished result is given up for a second run of its task, which fails](redone-task-fails-by-itself.md)
@@ -572,6 +594,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A released job stays "running" in the history](released-job-stays-running-in-history.md)
 - [Waits for a released future never ended](released-while-awaited.md)
 - [Tasks run the old upload of a module that the client has reloaded](reloaded-module-runs-its-old-upload.md)
+- [A task waited for a sick disk, though its input had been made again](remade-input-is-still-read-from-its-sick-disk.md)
 - [A sum after a maximum that was taken in pieces had other last digits](remade-maximum-changed-later-sums.md)
 - [A repeated set-up applies a change twice, or undoes a later one](repeat-runs-on-its-parents-state.md)
 - [A plugin's hooks undo finished tasks' work as processes are replaced](repeated-hooks-undo-tasks-work.md)
@@ -677,6 +700,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Two appends to one S3 object lost rows](s3-appends-overwrite-each-other.md)
 - [An s3fs handle that set-up left fails in tasks](s3-handle-is-not-fork-safe.md)
 - [A read from S3 missed what the script had just written](s3-listing-is-stale.md)
+- [The client took an S3 file system's endpoint and secret for objects](s3-options-taken-for-objects.md)
 - [`submit --id` returned the old job although its package had changed](same-id-hides-a-changed-package.md)
 - [On Python 3.11, the stack sampler can follow a frame that has returned](sampler-follows-a-dead-frame.md)
 - [A shuffle of small marked partitions crashes the scheduler](saved-block-crashes-the-scheduler.md)
@@ -754,6 +778,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A shuffle garbled categories, and wrote past its buffer](shuffle-garbles-categories.md)
 - [A shuffle never ended while machines kept vanishing](shuffle-never-ends-on-spot-machines.md)
 - [An exchange's block was taken to differ when it was made again](shuffle-with-times-diverges.md)
+- [A sieve that was made again on another worker could differ](sieve-depends-on-the-cap.md)
 - [SIGTERM to every process of a job had a task commit part of a program's output](signal-to-a-job-cuts-a-programs-output.md)
 - [SIGTERM to the last workers killed their running tasks](sigterm-kills-running-tasks.md)
 - [SIGUSR1 reported success though the results went with a temporary spill folder](sigusr1-without-spill-dir.md)
@@ -797,10 +822,12 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Two caches outlive a change of their data](some-caches-outlive-their-data.md)
 - [A task's change to a library's private field in a class is lost with no error](some-class-changes-go-unnoticed.md)
 - [A stopped writer left a file cut short](some-files-are-not-drafted.md)
+- [A skewed merge that can't be sliced exactly must fit whole](some-skewed-merges-must-fit-whole.md)
 - [A link that is several times slower can set the pace of exchanges](somewhat-slow-link-sets-the-pace.md)
 - [A machine that is several times slower can set a job's pace](somewhat-slow-machine-sets-the-pace.md)
 - [A child that outlived its parent's lost run had its own children stopped](spared-child-loses-its-children.md)
 - [A collection with a generator for each partition can't be computed twice](spawned-generators-are-refused.md)
+- [Batches that wait on disk are not held to `spill_limit`](spools-pass-the-spill-limit.md)
 - [A lost or broken machine hung or failed a night until an operator came](spot-machines-need-an-operator.md)
 - [A finished task added its rows again](sql-after-a-comment-is-not-seen.md)
 - [`to_sql` keeps a lost run's rows, though their partition is made anew](sql-ledger-mixes-versions.md)
@@ -844,6 +871,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A first run's summary is delivered beside a second run's files](summary-stands-beside-rewritten-files.md)
 - [The children of a superseded run go on, and truncate the files of a job that has returned](superseded-parents-child-spoils-file.md)
 - [A thawed worker overwrote a finished object](superseded-run-overwrites-finished-object.md)
+- [After a change of the token, a dead worker was not replaced](supervisor-keeps-the-former-token.md)
 - [The survey of a wide shuffle fits no worker](survey-fits-no-worker.md)
 - [A job waits for ever if only another team's workers hold its table](table-held-by-another-team-stalls-a-job.md)
 - [A standby that could not print died as it took over](takeover-dies-on-full-log.md)
@@ -874,6 +902,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A put that had timed out was sent when the scheduler came back](timed-out-put-is-delivered.md)
 - [A `set` that had timed out overwrote a newer value](timed-out-set-overwrites-newer.md)
 - [A timed wait began again after a restart](timed-wait-raises-after-restart.md)
+- [`to_csv` of a few columns of Parquet files wrote fewer files than one machine](to-csv-wrote-fewer-files.md)
 - [`Bag.to_delayed()` holds a whole generator in memory, though its one user would stream it](to-delayed-drains-streams.md)
 - [`Bag.to_delayed(optimize_graph=False)` drops the bag's annotations](to-delayed-loses-annotations.md)
 - [`to_hdf5` raises PicklingError](to-hdf5-cannot-be-pickled.md)
@@ -924,10 +953,13 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A plain user could empty another's queue](user-clears-others-queue.md)
 - [A plain user could replace or unregister another's plugin](user-removes-others-plugin.md)
 - [Some users got no slots at all](users-starve-beside-others.md)
+- [A user's task could read the cluster's token](users-task-reads-the-cluster-token.md)
 - [A joblib call with many views of one memory map runs out of descriptors](views-of-a-map-use-up-descriptors.md)
+- [A large Parquet file with Arrow's views of text could not be read](views-of-text-fail-in-batches.md)
 - [Views parted from their array, and attributes vanished](views-part-from-their-array.md)
 - [A client's tasks lose an option once another client takes its unpicklable result](visit-costs-a-client-its-settings.md)
 - [A module lacks the setting that it made on import, in a process that two clients use](visited-module-loses-its-setting.md)
+- [`wait` and `as_completed` did not take an actor's futures](wait-ignores-an-actors-calls.md)
 - [A gang that has not started fails when one of its workers is away for a moment](waiting-gang-dies-of-a-reset.md)
 - [An original that waits for a second run is taken for a delivered result](waiting-original-forbids-a-redo.md)
 - [`who_has` leaves out one of two names for a result](who-has-omits-a-second-name.md)

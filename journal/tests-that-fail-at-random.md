@@ -1,0 +1,20 @@
+# Tests that fail now and then
+
+**The problem.** A commit that had passed all 8,400 tests failed two of them in its next run. Each failure is rare, but there are so
+many tests that most runs had one. Running a test again hides faults of the product, so each was traced instead.
+
+**How they were found.** The whole suite ran beside other work, at three to four times as many processes as cores. A plugin also compared each
+test's process before and after: context variables, the environment, `sys.path`, signals, Dask's and pandas' options, and our modules' flags.
+
+| Cause | In | Remedy |
+|---|---|---|
+| A stand-in lacked a field that the next tick read | A test | Use the whole stand-in |
+| A folder was deleted while its scheduler made files there | A test | Freeze the node first |
+| A file was as old as the task, by the kernel's coarse clock | A test | Wait for that clock to tick |
+| An old payload stayed loaded, and changed how later tests stored arrays | Tests | Unload after each |
+| A Dask cluster left its variables and path to later clusters | A test | Put them back |
+| [A task was blamed for processes that were already dead](bugs/killed-idle-processes-fail-a-task.md) | The product | Fixed |
+| [A future in an exception was released](bugs/future-in-an-exception-is-released.md) | The product | Fixed |
+| [A task waited behind a stuck one](bugs/overtaken-task-waits-behind-a-stuck-one.md) | The product | Fixed |
+
+Three of eight were the product's. The last looked like a timeout on starved cores, until the test printed what each worker had.
