@@ -439,9 +439,9 @@ def test_a_lost_workers_task_goes_to_the_youngest_idle_worker():
 def test_a_task_is_recalled_from_behind_a_stuck_one_that_was_sent_after_it():
     """A worker runs the lower key first."""
     scene = Scene(workers=1)
-    stuck, passed = scene.task(), scene.task()
-    scene.ready(passed), scene.ready(stuck)
     (worker,) = scene.workers
+    stuck, passed = (scene.task(scene.result(worker, MIB)) for _ in range(2))
+    scene.ready(passed), scene.ready(stuck)
     assert sent(worker) == [passed, stuck]
     stuck.group.longest, scene.cluster.now = 1.0, 1000.0
     scene.placement.tick()

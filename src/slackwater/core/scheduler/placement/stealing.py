@@ -245,7 +245,7 @@ class Stealing:
 
 
 def _may_be_queued(worker: Worker) -> list[Task]:
-    """A task may have passed those that were sent before it. Recalling a running one is harmless."""
+    """A task may have passed those sent before it. Recalling a running one is harmless."""
     sent = list(worker.assigned.values())
     first, later = sent[: worker.slots], sent[worker.slots :]
     soonest = min(map(rank, later), default=inf)
