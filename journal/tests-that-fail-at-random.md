@@ -16,5 +16,7 @@ test's process before and after: context variables, the environment, `sys.path`,
 | [A task was blamed for processes that were already dead](bugs/killed-idle-processes-fail-a-task.md) | The product | Fixed |
 | [A future in an exception was released](bugs/future-in-an-exception-is-released.md) | The product | Fixed |
 | [A task waited behind a stuck one](bugs/overtaken-task-waits-behind-a-stuck-one.md) | The product | Fixed |
+| [A paged task was stopped](bugs/paged-task-is-stopped-for-an-unpaged-one.md) | The product | Fixed |
+| [Uncounted memory](bugs/uncounted-threads-pass-the-cap.md) passed its limit by 24.3 MiB, where a test allows 24 | The product | Open |
 
-Three of eight were the product's. The last looked like a timeout on starved cores, until the test printed what each worker had.
+Half were the product's. The stuck task looked like a timeout on starved cores, until the test printed what each worker had.

@@ -520,6 +520,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An installed package that asked for the thread's id in set-up gets that id in every slot](package-keeps-set-ups-thread-id.md)
 - [A paged task that sweeps its memory many times neither ends nor fails soon](paged-task-crawls-and-does-not-fail.md)
 - [A paged task waits for ever on a hung disk that nothing else uses](paged-task-hides-a-hung-disk.md)
+- [A paged task that may run only once was stopped for one that could have been paged](paged-task-is-stopped-for-an-unpaged-one.md)
 - [A dataset could not be made again after an upgrade of pandas](pandas-upgrade-loses-datasets.md)
 - [A task that reaches a parent as it forks is not watched](parents-first-task-is-not-watched.md)
 - [A partial copy of the store counts as whole](partial-copy-of-the-store.md)

@@ -242,3 +242,17 @@ def test_one_with_files_of_its_own_leaves_a_hung_disk():
     node.run(1), node.says(0, NeedDisk(MIB))
     node.tell(Signal.WRITES_HUNG)
     assert node.take(End)
+
+
+def test_a_paged_task_is_not_stopped_for_one_that_could_be_paged_too():
+    """The first is slow to page out, and asks for more meanwhile."""
+    node = Pages(slots=2)
+    node.run(1, once=True), node.run(2, once=True)
+    assert node.grows(0, 450) and node.grows(1, 400)
+    for _ in range(40):
+        for slot in (0, 1):
+            if not node.window(0):
+                node.says(slot, NeedMemory(700 * MIB, 700 * MIB))
+        node.now += 0.5
+        node.tell(Signal.TICK)
+    assert node.window(0) and node.window(1) and not node.take(Erred)

@@ -301,6 +301,9 @@ class Grants:
         else:
             if request := line[0].request:  # or else the victim might start again in that room
                 line[0].expected = max(line[0].expected, request.wanted)
+            if victim.pager:  # it may only be slow to page out, and can't be paged again
+                others = (each for each in reversed(line) if each.task and each.task.is_tied)
+                victim = next(filter(self._endings.paging.may_begin, others), victim)
             self._endings.oust(victim)
 
     def _serve_output(self, slot: Process, task: Task, size: int) -> When:
