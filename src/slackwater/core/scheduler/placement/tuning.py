@@ -56,8 +56,6 @@ LINGERING_JOB = 1_000  # active tasks. A smaller one's reports never do
 # The least and most tasks that are queued at a worker for each of its slots.
 LEAST_QUEUED, MOST_QUEUED = 1 / 3, 127
 WINDOW_ROOM = 1 / 6  # of a worker's room, for the results of the tasks that it is sent
-# Of its room, and tasks for each slot, whose inputs it may gather long before they are needed.
-GATHERING_ROOM, MOST_GATHERING = 1 / 32, 4
 
 # --- Pacing, in shares of a worker's room
 

@@ -34,15 +34,12 @@ def window_of(task: Task, worker: Worker, cluster: Cluster, is_alone: bool) -> i
         share = group.active * tuning.LONG_WINDOW_SHARE / max(cluster.slots, 1)
         longest = min(share, tuning.LONG_WINDOW_SECONDS / each, tuning.MOST_QUEUED)
         queued = max(queued, slots * int(longest))
-    size, gathered = group.size, 0
+    size = group.size
     for dep in task.deps:
         if not dep.holder_count and dep.data is None:
-            gathered += dep.size
+            queued = slots  # or it would be gathered from many workers long before it is needed
         if not (group.size or dep.hot):
             size += dep.size  # they stand in for its own [large-parts]
-    if gathered:  # a small gather is mostly round trips, so several should be under way
-        queued = min(queued, max(int(tuning.GATHERING_ROOM * room / gathered), slots))
-        queued = min(queued, tuning.MOST_GATHERING * slots)
     if size and room:  # inputs come early, and push out others [tall-anomalies]
         queued = min(queued, int(tuning.WINDOW_ROOM * room / size) - slots)
     return slots + worker.health.lent + max(queued, ceil(tuning.LEAST_QUEUED * slots))
