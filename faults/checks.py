@@ -172,6 +172,9 @@ def _eviction(record: Record, link: Link) -> Iterator[Violation]:
         return
     if any(i.began <= link.ended <= i.ended for i in restarts):
         return
+    gone = record.superseded.get(link.scheduler)
+    if gone is not None and heard[0] < gone <= link.ended:  # its end is seen after that exit
+        return
     record.exercised["evictions"] += 1
     # What arrived in the last moment may have been too late for the scheduler's decision.
     last = max((at for at in heard if at < link.ended - HEARTBEAT_SECONDS), default=heard[0])

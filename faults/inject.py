@@ -284,6 +284,7 @@ class Injector:
                 if status is None or not all(isinstance(m, Rejected | Ping) for m in replies):
                     self._record.violate("unfenced", f"{link} was told {replies[:3]}")
         await old.kill()
+        self._record.superseded[old.address] = time.monotonic()
 
     async def kill_client(self, fault: Fault) -> None:
         plan, launcher = self._record.plan, self._cluster.launcher

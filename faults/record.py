@@ -125,6 +125,7 @@ class Record:
     links: list[Link] = field(default_factory=list)
     said: list[Said] = field(default_factory=list)
     injected: list[Injected] = field(default_factory=list)
+    superseded: dict[str, float] = field(default_factory=dict)  # when each scheduler had gone
     stalls: list[tuple[float, float]] = field(default_factory=list)  # of the scheduler
     outcomes: list[Outcome] = field(default_factory=list)
     executions: dict[str, list[tuple[str, str]]] = field(default_factory=dict)  # event and place

@@ -43,8 +43,9 @@ task runs twice only to avoid a sick machine, and we left that promise alone.
 
 ## Gathers that hold slots
 
-A regrouping ran for 0.03 s and waited 0.3 s for its 5 MB, and a worker had two under way. It may now have four for each slot, if they fit in a
-32nd of its room. The simulator's links open at once, so it can't show the gain.
+A regrouping ran for 0.03 s and waited 0.3 s for its 5 MB, and a worker had two under way. Commit `85347fb9` allowed four for each slot, if they fit in a
+32nd of its room. The simulator's links open at once, so it can't show the gain. **It was undone.** On three workers of 160 MiB, 1 to 7 of
+60 outputs were then gathered twice in each of 12 runs, against none in 16 without it. Why was not traced. The fleet's second run had it.
 
 ## Not done
 

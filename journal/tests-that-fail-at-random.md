@@ -18,5 +18,7 @@ test's process before and after: context variables, the environment, `sys.path`,
 | [A task waited behind a stuck one](bugs/overtaken-task-waits-behind-a-stuck-one.md) | The product | Fixed |
 | [A paged task was stopped](bugs/paged-task-is-stopped-for-an-unpaged-one.md) | The product | Fixed |
 | [Uncounted memory](bugs/uncounted-threads-pass-the-cap.md) passed its limit by 24.3 MiB, where a test allows 24 | The product | Open |
+| [Gathering ahead](tails.md#gathers-that-hold-slots) fetched some outputs twice, and sometimes more than a test allows | The product | Undone |
+| A superseded scheduler's link was seen to close 2 ms after it had exited, which passed for an eviction | The fault harness | Note when it had gone |
 
 Half were the product's. The stuck task looked like a timeout on starved cores, until the test printed what each worker had.

@@ -365,6 +365,15 @@ def test_evicting_a_worker_that_speaks():
     assert story.broken() == ["evicted"]
 
 
+@pytest.mark.parametrize(("gone_in", "expected"), [(0.098, []), (0.102, ["evicted"])])
+def test_a_superseded_scheduler_that_has_gone_evicts_nobody(gone_in, expected):
+    story = Story()
+    story.say(story.b, *[workers.Health()] * 10)
+    story.record.superseded[story.b.scheduler] = story.now + gone_in
+    story.b.ended, story.b.ended_by = story.now + 0.1, "scheduler"
+    assert story.broken() == expected
+
+
 def test_keeping_a_silent_worker():
     story = Story()
     story.say(story.b, workers.Health())
