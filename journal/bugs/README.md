@@ -12,6 +12,7 @@ Worst first.
 - [With a tied plugin, a task that waits for `client.run` or another task unseen never ends](tied-plugin-holds-up-a-call.md)
 - [Shuffles in a row never end under constant losses, with little disk and no store](shuffles-with-little-room-never-end.md)
 - [A loop of persists keeps every task, if its results have over 1 GiB](large-loop-keeps-every-task.md)
+- [A result of an unseeded input can fail with `ResultDiverged`, though its copy has survived](held-result-is-withheld-though-it-survives.md)
 - [Off Linux, a local scheduler refuses a dataframe that is already planned](laptop-refuses-a-planned-frame.md)
 - [A large inventory takes more than one policy cycle](large-inventory-takes-cycles.md)
 - [The first writer after a wide shuffle stalls the scheduler](first-writer-marks-its-lineage-in-one-turn.md)
