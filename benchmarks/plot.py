@@ -5,6 +5,7 @@ python benchmarks/plot.py
 
 import re
 from pathlib import Path
+from statistics import mean
 
 from matplotlib.figure import Figure
 
@@ -13,15 +14,16 @@ PEERS = ("Dask", "Frisky")
 
 
 def speed_ups():
-    """For each job that a peer finished, each such peer's figure over Slackwater's."""
+    """For each job that a peer finished, each such peer's figure over Slackwater's mean."""
     lines = re.findall(r"^\| Job \|.*(?:\n\|.*)+", PAGE.read_text(), re.MULTILINE)[0].splitlines()
     names, *rows = ([cell.strip(" *") for cell in line[1:-1].split("|")] for line in lines)
     for row in (dict(zip(names, cells, strict=True)) for cells in rows):
-        ours, *theirs = (re.match(r"[\d.]+", row[name]) for name in ("Slackwater", *PEERS))
+        ours = [float(run) for run in re.findall(r"[\d.]+", row["Slackwater"].partition("(")[0])]
+        theirs = [re.match(r"[\d.]+", row[name]) for name in PEERS]
         if ours and any(theirs):
             yield (
                 row["Row"].strip("`"),
-                [each and float(each[0]) / float(ours[0]) for each in theirs],
+                [each and float(each[0]) / mean(ours) for each in theirs],
             )
 
 

@@ -46,7 +46,8 @@ def shuffles(client: Client, parts: int, size: int, seconds: float, rounds: int 
         row = [[each] for each in gathered.parts]
     sums = [client.task("sum", each, seconds=seconds) for each in row]
     client.submit(tasks + sums, sums)
-    yield from client.collect(sums)
+    if failure := (yield from client.collect(sums)):
+        raise AssertionError(f"the night failed: {failure}")
     client.release(sums)
 
 

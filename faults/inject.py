@@ -182,7 +182,9 @@ class Injector:
             # A new task process inherits the limit, which would stop its writes to shared memory.
             _limit_files(process.tree()[1:], resource.RLIM_INFINITY)
             await asyncio.sleep(0.005)
-        _limit_files(process.tree(), resource.RLIM_INFINITY)
+        for _ in range(2):  # a process that starts during the first sweep may have inherited it
+            _limit_files(process.tree(), resource.RLIM_INFINITY)
+            await asyncio.sleep(0.005)
 
     async def cut_worker(self, fault: Fault) -> None:
         await self._cut(fault, [SCHEDULER])

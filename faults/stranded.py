@@ -1,4 +1,4 @@
-"""When a result that a worker holds may be made again, by docs/reference/failures.md."""
+"""When a result that a worker holds may be made again, by journal/sick-machines.md."""
 
 from __future__ import annotations
 

@@ -2,7 +2,7 @@
 
 One entry for each key decision: the problem, the options with their numbers, and what failed. An
 entry tells how things stood when it was written, and the last column says what has replaced it
-since. [The docs](../README.md#documentation) describe today's product, and
+since. Many end with "The rules in detail", which is kept current. [The docs](../README.md#documentation) describe today's product, and
 [bugs](bugs/README.md) has an entry for each bug.
 
 ## The client and its graphs
@@ -95,6 +95,8 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [shared-dictionaries](shared-dictionaries.md) | Categories in a shuffle | |
 | [batches](batches.md) | Partitions that are larger than a worker | |
 | [group-by-kernels](group-by-kernels.md) | Numbering and adding up a group-by's rows | |
+| [text-kernels](text-kernels.md) | Numbering and sorting text | |
+| [several-links](several-links.md) | Several links to each holder of a shuffle's blocks, and what limits a join | |
 
 ## Task processes
 
@@ -126,6 +128,7 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [object-storage](object-storage.md) | Keeping cores busy on object storage | |
 | [imports-ahead](imports-ahead.md) | Importing libraries ahead of a new worker's tasks | |
 | [actors](actors.md) | Actors | |
+| [slots-and-gpus](slots-and-gpus.md) | Tasks that take several slots, or a GPU | |
 
 ## Second runs and effects
 

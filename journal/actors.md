@@ -25,3 +25,36 @@ Plain tasks would rest on the process remembering every call, to refuse a second
 plain `submit(abs).result()` took 5.7 ms and a call 7.1, so most of the gap is a task's round trip.
 Reaching Dask's time needs a link from the client to the actor's process, past the scheduler, with its
 own relay for firewalls. That is not built.
+
+## One write for a call
+
+A call waited for three of the journal's writes: of its submission, of its start, and of its end. Each sync took
+1.2 to 1.6 ms here. It now waits for one, which `strace` confirms (305 syncs for 300 calls).
+
+| Wait | Outcome |
+|---|---|
+| For its submission | Gone. It is in the same write as its start |
+| For its end | Gone. The worker keeps the report until it is on record, and losing that worker loses the actor. The end goes with the next write. A call that was told as finished can therefore raise `DataLost` if its value is first asked for after the scheduler and that worker have both been lost |
+| For its start | Kept. The first guess was that a call which is never replayed needs none. But a restarted scheduler would not know a call that is running, and its client would send it again |
+
+| Median ms, in alternating blocks of 25 calls, at a load of 25 to 30 (three runs) | One at a time | Sent together |
+|---|---|---|
+| dask.distributed | 1.7, 1.7, 2.0 | 0.9, 0.8, 0.9 |
+| Three writes | 6.8, 6.3, 7.0 | 4.5, 4.1, 4.5 |
+| One write | 5.3, 5.1, 5.6 | 3.3, 2.9, 3.3 |
+
+Separate runs of `benchmarks/actors.py` were too noisy to compare: 2.6, 6.3 and 11.9 ms after, against 8.6, 9.6 and 6.5
+before. Dropping only the wait for the end gave 9.6, 12.9 and 8.0, against 13.6, 10.9 and 11.4.
+
+The goal of Dask's time is missed. With the state folder in memory a call still takes 4.3 ms. It uses 2.8 ms of CPU in
+the scheduler, 0.8 in the worker and 0.6 in the actor's process, spread over many small steps. So the direct link is
+what is left.
+
+## The rules in detail
+
+### Calls
+
+| Question | Answer |
+|---|---|
+| Errors | A method's exception is raised by that call's `result`, and later calls go on. If a call can't start, as when a future among its arguments has failed, the calls that were waiting behind it fail too |
+| Slots | It takes one only during a call. `workers=` chooses its place, and `resources=` are held only while it is being made |

@@ -135,11 +135,27 @@ Single runs. The machine was busier for the paged ones.
 | `to_csv` of 650 MB | Over 70 s | 33 s | In multiples of pandas' own chunk, within which it picks one format for dates |
 
 These were left to paging, as they end soon: `groupby.transform` of a heavy key (10 s), a bag's
-`frequencies` whose parts don't fit together (22 s), `nlargest` (15 s), and `persist` (41 s). A result
-on disk would have to give every later task batches, or the whole's bytes without the whole.
+`frequencies` whose parts don't fit together (22 s), and `persist` (41 s). `nlargest` by one key was too, until it took
+each batch's own rows as candidates: 23 s became 6.6, for a file of 1 GB.
 
 The client fills a dataframe's blocks part by part. For 530 MB its peak fell from 1.58 to 1.18 times
 that, in the same time.
+
+## A result as a sink
+
+Dask shuffles a wide group-by to more outputs than were asked for, and then concatenates them. Each was made whole, which was
+paged, and united its index's levels. The next task loaded that, was paged too, and spooled it again.
+
+| Option | |
+|---|---|
+| One task for all the outputs that are joined | Jobs that fit would lose slots, and the client can't tell them apart. Not built |
+| The concatenation as an exchange | Has the transfers and checksums, but every job that fits would copy its rows twice more. Not built |
+| Any large result as batches, for `persist` too | Its bytes depend on the cap, so one that is made again on another worker would be another generation. And a task that needs the whole would hold it twice. Not built |
+| **Batches, only where one task joins the parts** | The spool's bytes are streamed into a bundle. The part counts as a step of that task, so its meaning is constant |
+
+A group-by of twice the cap went from 55 s to 18, with nothing paged (single runs, at a load of 55 to 65). The branches of a tree of
+totals or of distinct rows are stored so too. A concatenation sorts its levels unless all of its parts' are equal, which depends on where
+they end. So a part with several levels is stored whole, unless `reset_index` or a group-by follows.
 
 ## Arrays
 
@@ -147,19 +163,157 @@ A chunk's size is known in the client, so a large one is remade in pieces where 
 the same values from any chunks. Sums don't. Nor does a maximum, which was a surprise: it keeps its
 input's memory order, and a later sum shows that.
 
+## A file that is read twice
+
+The gzip CSV job of the benchmark took 2.6 times as long as with ample memory. We suspected its batches, but a profile shows that
+parsing and inflating cost little more in them. The sum at the end needs its whole column and each row's group: 17 bytes
+for each of 17 million rows, and 9 more while a nullable column's pieces are joined. That doesn't fit in 512 MiB. The
+benchmark's warm-up has left memory in the process, so the worker starts the task again in a new one, which reads the whole
+file again, and is paged all the same. Single runs, at a load of 50 to 95:
+
+| | CPU seconds | Started again | MiB paged |
+|---|---|---|---|
+| Ample memory | 21, 31 | No | 0 |
+| After the warm-up | 56, 57 | Yes | 589, 592 |
+| With no warm-up, and so with imports | 34 | No | 597 |
+| After it, with "Fill a nullable column in place for its total" | 58 | Yes | 161 |
+
+That commit was reverted, as the second reading stayed. Paging cost under 5 s in each run, and starting again about 20 or more.
+`Endings.cannot_fit` prefers a new process however long the task has run. Weighing that time against paging was not tried.
+
 ## What stands in the way
 
-[The manual](../docs/reference/large-partitions.md#what-it-costs) has the times, from a busy machine. The goal
-was twice the time with ample memory. A group-by of many groups misses it most. A concatenation, a count of
-words and a CSV file's total miss it narrowly. On an idle machine, before the later sinks, files and sorts took
+[The tables below](#what-it-costs) have the times, from a busy machine. The goal
+was twice the time with ample memory. A CSV file's total missed it in the latest run, and a concatenation and a count of
+words in an earlier one. On an idle machine, before the later sinks, files and sorts took
 1.4 to 1.8 times as long, a join 2.3 and a concatenation 2.2.
 
 - A join's batches cost pandas' fixed overhead, about 10 ms each.
 - A concatenation's parts are spilled, and then spooled again, since the whole's types must be known
   before the first row is written.
-- Dask joins a group-by's outputs once more, so each is made whole and stored in between. In a second run that
-  took from 21 s to 100, and the job was still writing at 125. Storing a spool as its batches would end that.
+- A group-by's rows are dealt twice, by key and then back into pandas' order, and are grouped twice: once to number the keys.
+- A stored part that can't stay in memory is read whole and paged, before its batches are taken.
+- A Parquet row group of a million rows is made whole, as Dask's files have those. Under a cap of 512 MiB its writer may be paged.
+  Writing `drop_duplicates(split_out=1)` of 1 GB with 384 MiB took 223 s on crowded cores, of which paging that task cost 106.
+  It also started again twice. The answer was right, and took Dask's synchronous scheduler 32 s with no cap.
 - A total of floats needs its whole column, since pandas does not show its compensation.
 - A stored result and a user's function need their whole partition, and are paged.
-- A result that is larger than the cap can't be fetched by another worker.
 - A gather to disk has one read and one write under way.
+
+## The rules in detail
+
+### What is left whole
+
+| Source | It is left whole if |
+|---|---|
+| A Parquet file | It is read with `filesystem="arrow"`, `aggregate_files`, custom `read` options or a named range as its index. Also if Arrow's floats are read with filters, or from several files at once, and mostly if a categorical column is stored with no dictionary. A remote file is looked at only if it is on S3, and over 1/33 of the cap |
+| A CSV file, compressed or not, or one block of one | It needs Python's parser or `converters`, or its parts would be inferred as types that can't be joined exactly, such as numbers and text |
+| A file of JSON lines | It has a `blocksize`, or another `engine` |
+| A merge, of a small table or of two shuffled sides | See below |
+| `explode` | Its batches differ in their types |
+| `str.split` and `str.findall`, whatever made their text | The text takes under 1/20 of the cap |
+| The first step of `pivot_table` | A key is missing, or the index is categories or objects. Also if floats are added, and only some of the table's rows have their cells in order |
+| A shuffle's output | Its sources differ in their types, its labels are evenly spaced, or it [follows Dask's stages](exchange.md#rechunks-and-slower-cases) |
+| `repartition` to fewer partitions, and each later step of a group-by | It has Arrow's floats, and is not written to Parquet. Its inputs are otherwise loaded one at a time |
+
+The steps are projections, filters, arithmetic, comparisons, `assign`, `rename`, `fillna`, `where`,
+`isin`, `astype` to numbers, `map` with a dict, `reset_index`, `set_index`, and most of `.str` and
+`.dt`. A step whose types vary from batch to batch runs on the whole instead. So does any function of
+your own, since it may look at all of its partition.
+
+| Sink | What must fit in memory, or else is paged |
+|---|---|
+| `to_parquet` | One row group. With `partition_on`, the rows of one folder, or all if a key is categories or objects |
+| `to_csv` | A batch, unless the index has several levels |
+| A shuffle: of a merge, a sort, `set_index` or `drop_duplicates` | A batch. See below |
+| `repartition` to at least twice as many partitions | One of those, three times |
+| `repartition` to fewer partitions, if steps follow it, and a tree's branches | A batch, and the stored part if it fits |
+| `head`, `len`, `nlargest` by one key, and a column's `count` or `value_counts` | The rows that are wanted, or the distinct values |
+| A total, or the first step of a group-by | One column at a time, 9 bytes a row for the groups, and [all of their keys and totals](bugs/one-partitions-groups-must-fit.md). A sum of floats is exact only if pandas sees all of its column |
+| A sort by several keys, or by text | A tenth of the cap |
+| A sort by one other key | That key, and 8 bytes a row. The order of its ties depends on all of the rows |
+| `drop_duplicates`, `unique`, `nunique`, `value_counts`, and the later steps of a group-by | A tenth of the cap, and a byte a row. Keys that are objects are left whole, and so are a group-by's categories and missing keys |
+| Anything else, such as `persist`, `map_partitions` or `groupby.transform` | What the steps have left, once |
+
+Batches wait in nameless files in the spill folder, which bypass the page cache. A sort or a group-by
+takes up to three times its partition there. These files count towards `spill_limit`. A task that
+alone would pass it moves to a larger worker, or fails with `TaskMemoryError`. If the disk fills, or
+others have taken the rest of the limit, the task is treated as one that [has no room](../docs/reference/promises.md).
+
+A large source is cut for its outputs a batch at a time, and its block is streamed to memory or disk.
+The source is made whole instead if:
+
+- it has unknown categories, or a column that [travels as a pickle](../docs/reference/memory.md#shuffles), such as lists;
+- its keys are objects, or in a sort, categories or Arrow's floats;
+- its labels are evenly spaced and its rows are in their outputs' order already; or
+- it is shuffled to fewer partitions, or is a merge's large side that passes through a sieve.
+
+If one side is small, the other is merged with it a slice at a time. If both are large, both are dealt
+into buckets by their keys. That needs an inner, left or right merge on columns of the same types.
+
+Dask merges a frame of one partition with each of the other side's. If that one is a large file, each
+task reads it in batches for itself. With many tasks it is quicker to `repartition` the file first.
+
+A merge is left whole if:
+
+- the large side's partitions differ in their types;
+- both sides use levels of their indexes as keys, or a whole `MultiIndex` is the key;
+- the index labels that the rows keep are evenly spaced;
+- the keys are integers past 2⁵³ on one side and floats on the other;
+- a key is -0.0, and is Arrow's or differs in type from the other side's;
+- the keys' types differ in a right or outer merge, or in one with an index, unless both are
+  numbers, times, durations or strings; or
+- Dask broadcasts a side that has several partitions.
+
+A join of two indexes is sliced only if they have the same type, that type is not intervals or objects
+other than dates, no label is -0.0, and a merged label is repeated. An outer join also needs rows on
+both sides, and no missing label on the large one.
+
+A chunk that takes over a third of a slot's memory is never made, if all that is wanted of it is a
+rechunk into smaller ones, or a quantile, median, `argmin` or `argmax` along some axes. It is read in
+smaller chunks instead, as `open_mfdataset(...).chunk(time=10)` needs. The client does this as it
+builds the graph, so it must have workers by then, and `array.query-planning` must be off. It looks back through `from_array`,
+`concatenate`, `transpose`, `astype`, `rechunk` and arithmetic.
+
+### What it costs
+
+`python -m benchmarks.oversize --at-once 2` runs jobs of four times the cap on two workers of one slot
+and 512 MiB, and on the same with 32 times the memory. DuckDB has two threads and 1 GiB. These are
+seconds, from one run on four cores of a shared AMD EPYC machine at a load of about 30, so each may be
+out by a factor of two. Dask's column is from an earlier run, in which it was given 75 s.
+
+| Job | Slackwater | Ample memory | Times as long | Dask | DuckDB |
+|---|---|---|---|---|---|
+| A gzip CSV file, then a group-by | 29.9 | 11.3 | 2.6 | Fails | 6.8 |
+| A Parquet file, filtered and written | 10.2 | 11.2 | 0.9 | Fails | 4.2 |
+| A join that grows 40 times, filtered and written | 2.5 | 3.2 | 0.8 | Fails | 0.5 |
+| A sort where one key has 90% of the rows | 26.1 | 19.7 | 1.3 | No answer | 12.4 |
+| A group-by of three keys, written | 28.5 | 21.9 | 1.3 | No answer | 11.9 |
+| Many partitions, written as one file | 15.5 | 11.5 | 1.3 | Fails | 3.9 |
+| `set_index` of two gzip CSV files, written | 22.2 | 19.6 | 1.1 | Fails | 16.6 |
+| Words, split and counted | 11.4 | 7.2 | 1.6 | No answer | 0.3 |
+| A sparse `pivot_table` | 5.6 | 6.2 | 0.9 | Fails | Under 0.1 |
+| A user's function, which is paged | 24.1 | 7.9 | 3.0 | Fails | 0.4 |
+
+The CSV file took 1.2 times as long on an idle machine, and [was probably read twice here](#a-file-that-is-read-twice). The function takes 2.9 s with ample
+memory on an idle machine, against which 24 s would be eight times: [its disk alone needs four](paging.md#the-bytes-that-move).
+
+At ten times the cap the group-by gave no answer in 140 s, and then took 148 s, both at a load of 65 to 75 and with other jobs on its cores.
+Against a run of a fifth of the size, it took 5.5 times the CPU and wrote 5.4 times the bytes. The Parquet file took 46 s, as busily.
+
+Jobs that fit (`--times 1 --systems ample`), in seconds, taking turns with the last release at that load. The spread hides any change:
+
+| | Group-by | Parquet | Join |
+|---|---|---|---|
+| The last release | 20.0, 9.7, 11.5 | 5.4, 3.8 | 1.4, 0.9 |
+| Now | 10.7, 12.9, 9.5 | 3.7, 4.4, 5.6 | 1.5, 1.2 |
+
+Before parts were stored as batches, on an idle machine of 32 cores, with up to six jobs at once on one disk, one run gave:
+
+| | CSV | Parquet | Join | Sort | Group-by | One file | `set_index` | Words | Pivot | Function |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Slackwater | 20.5 | 12.2 | 3.7 | 25.3 | 53.9 | 21.3 | 25.3 | 14.3 | 9.2 | Over 35 |
+| Ample memory | 16.5 | 15.4 | 4.7 | 16.7 | 16.9 | 13.1 | 19.2 | 9.2 | 7.9 | 2.9 |
+
+DuckDB's last two queries never make the large table. With `--times 4 10` on an idle machine, the first
+three jobs took 2.1 to 2.4 times as long at ten times the cap as at four.

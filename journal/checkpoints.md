@@ -67,3 +67,31 @@ While an exchange is open, only its lost blocks are made again. Once it had ende
 
 Blocks that never left memory are still all made again, unless they are in a checkpoint or had second copies.
 [Shuffles that outlive their machines](outliving-machines.md) has those, and a later change to the price of a checkpoint.
+
+## The rules in detail
+
+### When they are taken and released
+
+One is taken when the work that a lost machine would cost, times the losses to be expected, reaches
+the cost of the copies. Those follow from the last hour's, and are at least 0.02. So with no losses,
+checkpoints take at most about 2% of a job's time. A small state beside a large collection gets
+checkpoints of its own. `explain` gives the figures. A worker takes the copies only as fast as it
+can make room, so they don't make it pause.
+
+- None is taken on a single machine, for a user with a `--kept-quota`, or of `repeatable` results.
+- They are released a second after the client's last job, on a `retry`, on a worker that is out of
+  room, or when the cluster's memory and disks are half full (78% after two losses). A scheduler
+  restart forgets them.
+- A result that is still needed keeps its second copy after its checkpoint, until the cluster is
+  half full.
+- A finished shuffle's spilled blocks stay on disk until the client's next shuffle ends, so that a
+  lost output is cheaper to recompute. All its blocks stay if they had
+  [second copies](outliving-machines.md#second-copies). They are released as checkpoints are.
+
+| Name | What it does |
+|---|---|
+| `safeguard` | Keeps a result on two machines, or in two [zones](../docs/guides/running-a-cluster.md#name-your-zones), if it is hot, costly, in a checkpoint, a [block at risk](outliving-machines.md#second-copies), or in a collection of up to 16 MiB that a user holds. The second copy is restored if lost, and is dropped only if its disk is full or failing |
+
+`--policies default` runs all four. With any policy on, the scheduler also moves growing work away
+from a worker that is 60% full. `--policies none` turns all that off, but retirement, `replicate`
+and `rebalance` still work.

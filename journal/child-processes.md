@@ -23,3 +23,18 @@ margin now grows with the number of children, up to half of the task's grant.
 
 The watchdog is a race, not a guarantee: a worker that is kept off the processor for long enough
 loses it. Files that a task writes to `/dev/shm` and closes are not counted at all.
+
+## The rules in detail
+
+### Programs that a task starts
+
+A task's programs are killed when the task's process or its worker ends, even if they have a session of their
+own. The worker recognises them by their limit on file locks (`ulimit -x`), which Linux does not
+enforce. If a worker and its watchdog are both killed, a program survives if, in the last second, it
+left its process group without the hook, or then closed all its descriptors. No later worker looks
+for it. systemd, Slurm or a container ends it with the rest of the worker's cgroup.
+
+They get [the allocation hook](../docs/reference/memory.md#how-the-cap-is-enforced) through `LD_PRELOAD`. If
+Slackwater's path has a space or a colon, that goes through the worker's `/proc` entry, which a
+program with its own `/proc` can't open. The watchdog covers any program without the hook. Unset
+`LD_PRELOAD` for one that was built with AddressSanitizer, which refuses other preloaded libraries.

@@ -65,3 +65,15 @@ text gain nothing. Nearly every block is still written once: that needs more roo
 - A dictionary for texts of four bytes saved 3 bytes a row for 15 ms. Short text is now left alone.
 - Lengths, starts and sizes for packed text as NumPy arrays cost 13 ms more than writing them in the loop.
 - Packing a word of text at a time took 7 ms more than packing pairs. Unpacking in strides saved 4, and was kept.
+
+## The rules in detail
+
+### The forms
+
+| Column | Travels as |
+|---|---|
+| 64-bit integers and times | As few bytes as their range needs, in their largest common step, such as whole days |
+| Floats with up to six decimal places | Integers |
+| Arrow text with few distinct values | Codes |
+| Other Arrow text | What follows its common prefix, at half a byte a character if that has at most 16 different ones |
+| Categories that Dask does not know in advance | Codes. Each input's categories go once to one task, and the outputs share their union. Not if they are ordered, objects or times |

@@ -14,7 +14,7 @@ All figures are from 8 cores of a virtual machine of 32, at a load of 20 to 70, 
 | Reserve 8 MiB for each thread | Idle pools would take a small worker's whole cap. Not built |
 | Hold the threads to one core | Tried earlier: the highest of 25 peaks was 248 MiB. Libraries size their pools by their cores, so the order of sums would depend on free memory |
 | `userfaultfd`, or reserves without access until they fault | Without privileges neither serves a fault inside a system call, so a `read` into a new buffer would fail. Not built |
-| Keep the tick unblocked | The highest of 25 peaks had been 238 with signals left alone. But 32 threads can fill 256 MiB in a tick, so that is luck. On older kernels it would also cut waits short in threads that block signals to prevent that. Not built |
+| Keep the tick unblocked | The highest of 25 peaks had been 238 with signals left alone. But 32 threads can fill 256 MiB in a tick, so that is luck. On older kernels it would also cut waits short in threads that block signals to prevent that. [Built later](#with-no-counter), for newer kernels |
 | `perf_event_open` with `sigtrap`, once for a process | `SIGTRAP` kills a task that resets its handlers, and stops a debugger. Not built |
 | **`perf_event_open` for each thread, with a signal every so many faults** | Chosen. It needs no privileges at Linux's default `perf_event_paranoid` of 2 |
 
@@ -57,6 +57,38 @@ times as much. These are medians of 21 ratios of CPU time, with the counter turn
 | 400,000 strings, after a trim | 0.99 | 1.06 | 1.00 | 1.02 |
 | NumPy temporaries | 1.01 | 1.02 | 0.98 | 1.01 |
 
+## With no counter
+
+A test of one thread that blocks its signals failed once on starved cores, by 0.3 MiB over the 24 that it allows. That had
+two causes. The thread had no tick. And the guard looked up to six times less often because the task *had* queued for a core,
+which says nothing of the next 24 ms.
+
+- **The tick now comes as signal 33.** The objection above was to kernels that fire a CPU timer inside a system call. With
+  `POSIX_CPU_TIMERS_TASK_WORK` it fires on the way back to user code, so it needs no blocking. Other kernels keep `SIGURG`.
+- **The guard sleeps no longer than one thread needs to fill the task's room and the slack.** On a crowded machine it may
+  thus look as often as on an idle one.
+
+These are MiB over the limit, as the median and the highest of 15 runs, on four cores beside ten busy loops.
+
+| | Before | After |
+|---|---|---|
+| One thread, signals blocked | 2.6, 13.1 | 0, 0.8 |
+| `writev`, which only the guard sees | 1.7, 7.4 | 0.6, 3.8 |
+| A resized map, likewise | 0, 13.3 | 0, 0 |
+
+Many threads are still not held. These are the least and the most of six runs on the same four cores, with a slack of 16 MiB.
+
+| Threads with no counter | 1 | 4 | 32 | 200 |
+|---|---|---|---|---|
+| Ticks alone | 0 to 5 | 1 to 5 | 2 to 82 | 313 to 388 |
+| With the guard | Up to 2 | Up to 16 | Up to 8 | 78 to 167 |
+
+No timer can close that. A thread runs for up to one kernel tick, 4 ms, before anything of ours runs in it, and fills up to
+8 MiB meanwhile. So the bound is 8 MiB for each *thread*, and fewer cores only slow it. The guard's bound is 2 MiB a
+millisecond for each core until it has seen and stopped them all. To be exact, the kernel must tell of each fault or refuse
+it. That takes the counter, `userfaultfd` or a cgroup, and Docker's default profile gives a process none of them. What remains
+is to charge 8 MiB for each thread ahead, which for 32 idle ones is all of a 256 MiB cap.
+
 ## What is left
 
 - Docker's default profile, and a `perf_event_paranoid` above 2, refuse the counter, and Linux before
@@ -67,3 +99,34 @@ times as much. These are medians of 21 ratios of CPU time, with the counter turn
 - Steps stop shrinking at 16 KiB, so several hundred threads could together pass a slack of 8 MiB.
 - Each counter locks a page, of which a user has 129 for each core, and then `ulimit -l` in each process.
   A thread past that has no counter.
+
+## The rules in detail
+
+### How far a node can overshoot
+
+Results are reserved in advance. So are `malloc`'s blocks, except for untouched ones that the worker
+has no room for. Other memory is noticed only at the next check.
+
+| A thread is stopped by | After it has filled |
+|---|---|
+| Its count of page faults, however busy the machine is | 1/4096 of the cap, from 128 KiB to 2 MiB. It is less past 32 threads, and up to 1/512 of the cap for a task's main thread |
+| Its tick, which from Linux 5.9 on x86 and 5.16 on arm64 can't be blocked | 8 MiB, at 250 Hz and 2 MiB a millisecond |
+| The watchdog alone | 8 or 16 MiB, or 2 MiB if the task is already growing or has many threads |
+
+**The safety margin covers the first row at any cap**, whatever a task does with its signals. The
+count needs Linux 5.13, and `perf_event_open` for a process's own threads. That is Linux's default,
+but Docker's default profile forbids it, and so does `kernel.perf_event_paranoid` above 2, as on
+Debian and Ubuntu. Allow it where the cap is under 1 GiB for each core. A systemd unit with a
+`SystemCallFilter` must allow that call, or set `SystemCallErrorNumber`.
+
+The other two rows apply without the count, to programs without the hook, and to memory that the
+kernel fills in any call but a `read` or `pread` of a file. The margin covers one such thread for each
+512 MiB of the cap, and at least one. A worker with nothing else free can then exceed its cap for
+some milliseconds:
+
+- If more threads than that [fill memory at the same
+  moment](bugs/uncounted-threads-pass-the-cap.md).
+- If a program without the hook, or with raw system calls, takes huge pages, which fill four times
+  as fast.
+- At any cap, if only the watchdog can stop a task, and it is kept waiting for a core. It asks for a
+  priority of -20, which needs privileges, and for short time slices, which need Linux 6.12.

@@ -5,6 +5,63 @@ were set aside. All ran on a virtual machine of 32 AMD EPYC cores and
 125 GiB. Rows marked † ran beside other work, at a load of 8 to 65, so trust their bytes more than
 their seconds. Rows marked ‡ ran four at a time, each on 8 cores of its own.
 
+## Version 0.6 beside 0.5
+
+Release 0.5 (`ee1eae7b`) ran once and `4d9e8730` twice, in turn, with seed 2028. A third round was cut for lack of time. The host was
+crowded: the cores waited for 14% as long as they ran in the release's first four rows, 1% in its last two, and 4% and 12% in 0.6's two
+rounds. So only the bytes are sure. Every answer was right, and no node passed its cap.
+
+| Row | 0.5, seconds | 0.6 | 0.5, GiB sent and written | 0.6 |
+|---|---|---|---|---|
+| `nightly` | 20.6 | 19.7, 18.1 | 4.8, 11.7 | 4.9, 11.8 |
+| `sessions` | 28.4 | 21.6, 19.6 | 13.1, 10.4 | 8.4, 8.5 |
+| `join` | 31.1 | 23.7, 23.1 | 17.7, 14.4 | 19.6, 12.6 |
+| `transpose` | 24.4 | 18.5, 15.4 | 18.2, 14.2 | 18.4, 11.9 |
+| `tpch` | 27.4 | 26.2, 28.2 | 8.6, 0 | 5.9, 0 |
+| `anomalies` | 56.3 | 55.1, 72.0 | 24.2, 9.1 | 23.8, 3.4 |
+
+The release was not run on the other rows there. Against the next table, which is from a quieter day and from before the release's last fixes, `records`,
+`tiny-tasks`, `nested`, `blocks`, `nightly-4` and `queueing` take 1.5 to 3.2 times as long. On four busy cores, once each, `records` took 49.8 s in the release and 52.6 in 0.6,
+so that loss came before the release.
+
+## Version 0.5 beside Dask and Frisky
+
+Version 0.5 at commit `623c802`, with seed 2028, in seconds unless a row says otherwise. Slackwater's
+figure is the median of three runs, with their range. A peer's is one run, and is **bold** where it wins.
+† marks a run in which a node passed its cap, and ‡ one from another day, with seed 2027. An empty
+cell was not measured. Sent and written are Slackwater's, in GiB. That version's scheduler took its
+steps in C, and rows of very short tasks [take longer in Python](steps-in-python.md).
+
+| Job | Row | Floor | Slackwater | Dask | Frisky | Sent | Written |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **The nightly graph** | | | | | | | |
+| 64 nodes of 256 MiB | `nightly` | 3.96 | 11.4 (11.1 to 11.6) | no answer in 240 s ‡ | | 4.7 | 12.0 |
+| 4 workers of 8 slots and 4 GiB | `nightly-4` | 4.04 | 9.1 (8.91 to 9.32) | | | 0.7 | 7.0 |
+| Small jobs beside it, among 600 users: 95th percentile | `fairness` | | 0.308 (0.252 to 0.361) | | | 1.5 | 0.0 |
+| **8 workers of 4 slots and 2 GiB** | | | | | | | |
+| Dataframe night, 24 GiB kept | `sessions` | 7.32 | 21.7 (20.2 to 22.1) | KilledWorker ‡ | | 11.1 | 10.5 |
+| xarray night, 24 GiB kept | `anomalies` | 19.5 | 54.6 (52.1 to 56.7) | | | 23.2 | 2.2 |
+| Array of 32,768 small blocks | `blocks` | 0.311 | 3.22 (3.16 to 3.28) | | 76.4 ‡ | 0.8 | 0.0 |
+| Join of 22.5 GiB | `join` | 3.05 | 17.8 (17.4 to 19) | 85.3 ‡ | no answer in 120 s ‡ | 17.3 | 13.0 |
+| Rechunk of 20 GiB | `transpose` | 0.589 | 10.5 (10.3 to 10.6) | 30.3 ‡ | 71.9 † ‡ | 18.4 | 11.5 |
+| Join of 10 partitions | `small-join` | | 0.378 (0.356 to 0.406) | 1.68 ‡ | 1.21 ‡ | 0.0 | 0.0 |
+| Sort of 10 partitions | `small-sort` | | 0.476 (0.454 to 0.544) | 1.81 ‡ | 1.3 ‡ | 0.0 | 0.0 |
+| TPC-H at scale 10, all 22 queries, caps of 4 GiB | `tpch` | | 25 (24.9 to 29.1) | 71.2 ‡ | 51.5 ‡ | 8.6 | 0.0 |
+| **Hot values** | | | | | | | |
+| Array of 1 GiB, to 8 workers of 4 slots | `broadcast` | 1.22 | 2.88 (2.81 to 3.06) | 4.08 ‡ | 18.2 † ‡ | 7.0 | 0.0 |
+| Dict of 2 GiB, on a worker of 8 slots | `lookup` | 16.2 ‡ | 23.7 (20.9 to 29.9) | **21.1** | **22.7** | | 0.0 |
+| Scoring in pure Python, likewise | `scoring` | 6.31 ‡ | 13.9 (13.1 to 16.2) | 45.2 ‡ | 43.5 ‡ | | 0.0 |
+| Nested dataclasses, likewise | `records` | 2.83 ‡ | 11.7 (10.2 to 16.2) | **11.5** | **11.6** | | 0.1 |
+| **4 nodes of one slot and 512 MiB** | | | | | | | |
+| Cumulative sum of 6 GiB | `cumsum` | 1.79 ‡ | 5.46 (5.1 to 5.65) | 13.5 ‡ | 17.4 ‡ | | 0.0 |
+| Stencil over 4.5 GiB | `overlap` | 1.57 ‡ | 3.21 (3.1 to 3.43) | 9.54 ‡ | 8.28 † ‡ | | 0.0 |
+| **The cost of a call** | | | | | | | |
+| One task, submit to result, ms | `latency` | | 3.78 (3.76 to 3.87) | 11 ‡ | **0.658** | 0.0 | 0.0 |
+| `map` of 100,000 empty tasks | `tiny-tasks` | | 1.66 (1.63 to 1.77) | 58.4 ‡ | 4.15 ‡ | 0.1 | 0.0 |
+| `scatter` of 1,000 values of 200 KB | `scatter` | | 0.958 (0.913 to 1.02) | **0.561** | **0.157** | 0.6 | 0.0 |
+| A lock around a `put` and a `get`, ms | `queueing` | | 5.99 (5.54 to 6.21) | **3.39** | | 0.0 | 0.0 |
+| A cluster's first nested job, `fib(5)` | `nested` | | 0.637 (0.608 to 0.702) | **0.111** | | 0.0 | 0.0 |
+
 ## Version 0.3 beside Dask and Frisky
 
 Version 0.3 at commit `6757c70`, in seconds unless a row says otherwise. Slackwater's figure is the median of three

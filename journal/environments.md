@@ -61,3 +61,55 @@ things that worked: a published result was made again under a later pandas, and 
 new workers. Letting any later environment inherit would give one team's plugins to another whenever
 the first is scaled to nothing. The manual already has workers restarted under the same name, so that is
 the sign, provided that no other worker had those versions before.
+
+## The rules in detail
+
+### Matching
+
+| A client and a worker | Do they match? |
+|---|---|
+| pandas 2.2.0 and 2.2.3 | Yes, with a warning |
+| Only one of them has pandas | Yes |
+| Different versions of any other package | Yes |
+| pandas 2.2 and 2.3, or Python 3.12 and 3.13 | No |
+| pandas 2.2 and 2.3, with `Client(ignore_versions=["pandas"])` | Yes, at your own risk |
+| Only one has a [name](../docs/guides/packages.md#versions), or the names differ | No |
+
+If several environments match, the client gets the one with most of its packages, and then the one
+with most workers. It keeps that one while it has tasks or results, even across a scheduler restart.
+If those workers all leave, only workers with every one of their versions can replace them.
+
+| If no worker matches, and | Then the job |
+|---|---|
+| The cluster has no workers at all | Waits |
+| The cluster has had matching workers, or the client gave a name | Waits, and the client and `status` say why. After `environment_timeout` (10 minutes), it fails with `EnvironmentMismatch`. Its lost results are still made again when such workers return |
+| It never had any, or they have been upgraded | Fails at once, or 30 s after the first other worker joins |
+
+After `slackwater environment risk --users ann bob`, new tasks from anyone else fail there with
+`EnvironmentMismatch`, and others' new uploads and personal plugins don't reach its workers. What they
+had submitted or uploaded before stays. An operator gets in with `Client(name="ann")`. Results are
+[not private](../docs/reference/security.md#what-is-protected).
+
+If a worker returns under the same `--name` and is the first to have its later versions, its
+environment counts as upgraded. The new workers inherit the team's plugins, and recompute its
+published results if those are lost. A plugin that is registered again with the later versions
+replaces the inherited one only there. Clients with the earlier versions are refused, and an
+unfinished job waits for workers with its own versions.
+
+Workers with new names are taken to be another team's. Plugins must then be registered again, and a
+client is warned of any that no longer reach a worker.
+
+Functions that were pickled by value, such as a script's lambdas and plugins, don't survive a change
+of Python. Whatever needs one fails with an error that names both versions, until it is submitted or
+registered again.
+
+| What | Where it applies |
+|---|---|
+| Tasks, including shuffles, retries, recomputation and nested tasks | The client's environment. A `workers=` that names only other workers is refused. A `resources=` that only others have waits, with a warning |
+| `run`, `wait_for_workers`, `scheduler_info`, `nthreads`, `replicate`, `rebalance` | The client's environment |
+| Plugins, even an operator's | The workers that match the client. Each environment may have a plugin of the same name. Use `--preload` to reach all |
+| Fair shares, `--min-slots` and `--max-slots` | Each environment separately |
+| Scaling | `adapt` follows its own workers' environment. In `status --json`, each of `environments` has its `wanted_workers` |
+| Spare copies, and the results of a retiring worker | Any worker, since it need not unpickle them. Quotas are for the whole cluster |
+| A dataset, or a value in a `Variable` or `Queue` | Loading it raises `EnvironmentMismatch` if it contains futures, or a library's objects, from another version. `get_dataset(name, allow_unlike=True)` tries anyway. If your versions are later and no worker has the earlier ones, you are only warned |
+| `run_on_scheduler`, XGBoost's tracker and Optuna's storage | The scheduler's environment, which needs those libraries. A call with code or objects of another version is refused |

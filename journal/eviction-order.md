@@ -60,3 +60,17 @@ more of the same scan, so it is written and read back one time. LRU loses on eve
   copied in `hot_keys` by less than the seeds do (9,536 to 10,880 MiB, against 9,600 to 10,400).
   Passing over a key that has come back made no measurable difference either, and was
   [deleted later](process-tree.md#the-size-of-the-worker).
+
+## The rules in detail
+
+### What is spilled first
+
+The inputs of queued tasks go last. Otherwise the worker picks the user who holds most there for
+their weight, and looks at the least recently used result of that user's largest client. The first
+of these rules that applies decides:
+
+1. That result goes if it is hot, or if one that was used after it has had to be read back.
+2. The newest result that is already on disk goes. So repeated passes over data that does not fit
+   read only part of it back, and write nothing.
+3. That result goes if it has been unused for 30 s, and no task is known to want it.
+4. The result that will be needed last goes.

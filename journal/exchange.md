@@ -128,3 +128,21 @@ since each of 150,000 regroupings is told where 4,000 blocks are.
 - Dask's `meta` was taken to be empty. After `value_counts` it has a row, which was sent as data.
 - An exchange that the disks can't hold can't be told from its first partitions, which may be the
   only large ones. It fails once it has 40% of all room and points to 1.5 times that room.
+
+## The rules in detail
+
+### Rechunks, and slower cases
+
+A rechunk is split into independent bands where it can be, and bands of about equal size each stay
+on one worker or machine. If its result is only sliced, as in `x.rechunk(...)[:4]`, only the box
+around those slices is sent. A block that is shorter than its `chunks` say may then raise
+`ValueError`.
+
+| If | Then |
+|---|---|
+| One output's shuffled rows fit on no worker's disk, and are over 80% of the largest cap | It fails with `TaskMemoryError`, before anything is gathered. The message says whether skew is the cause. If it is not, use more partitions |
+| The workers' memory and disks can't hold the data, and there is no [store](../docs/guides/store.md) | It fails with `ClusterFull` when they are full. If its first partitions predict 1.5 times their capacity, counting whole disks and workers that have just left, it fails when they are 40% full |
+| There are over 32 partitions, and unknown categories, a `MultiIndex` or an index of objects | It follows Dask's own stages, and moves the data once for each. `categorize` or `reset_index` avoids that |
+| A frame has a `MultiIndex`, `attrs`, lists, intervals or Arrow booleans | It is slower, since pandas cuts and joins each piece. As on Dask, each piece of a `MultiIndex` carries all its partition's labels |
+| Partitions differ in their types or their pandas blocks, as when only some files have a null in a column of integers | Each output is copied once more, and a merge is not sliced |
+| Partitions differ in their columns, categories or index types, or a column has three types or more | Each output repeats Dask's concatenations, so its cost grows with the number of inputs |

@@ -85,3 +85,16 @@ with tasks of up to 2 s are one party, as 600 alike users had kept crossing the 
 - A user is timed by the mean of its running tasks, so one with both long and brief tasks has one party for both.
 - Nobody knows a new task's length, so a newcomer's first may go ahead and then last an hour. A least prevents that.
 - A worker that several parties share has no queue, unless one of them has brief tasks, so its inputs are not fetched early.
+
+## The rules in detail
+
+### Minimums and maximums
+
+Shares are approximate. Users who are due less than one slot take turns. Among users with short
+tasks of similar length, those with the longer tasks can get half as much again as their share.
+
+- Minimums that don't fit together shrink in proportion. The cluster's last slot is never kept idle,
+  but minimums that are in use can take every slot.
+- A new limit lets the tasks that were already sent finish. Tasks that have seceded hold no slot.
+- Plugins, the ranks of a training job, and tasks that a waiting task needs may exceed a maximum for
+  a while. A job with more ranks than the maximum fails.

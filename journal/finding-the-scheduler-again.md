@@ -25,3 +25,18 @@ The usual back-off of several seconds was not built: a restarted scheduler waits
 next worker. So tries slow only from 0.1 s to 0.25 s, and it is the look-up that backs off. An answer or
 a failure is reused for a tenth of the wait so far, and at most 1.1 s. A name that stays costs no delay,
 and one that moves is seen within 1.25 s.
+
+## The rules in detail
+
+### Addresses
+
+Servers listen on loopback unless `--host` says otherwise. With `0.0.0.0`, or with the machine's own
+name where that resolves to loopback, they listen on every address. Such a worker advertises the
+address by which it reaches the scheduler. On the scheduler's own machine, it advertises that of the
+default route.
+
+A scheduler tells its workers its own address: `--contact-address`, or else the one that it listens
+on, unless that is loopback. If the address that they were given fails, as a proxy's or a Service's
+may, they try that one too, and join only a scheduler with the same state folder. A worker with no
+scheduler tries at least four times a second, soon looks names up only about once a second, and logs
+one warning after 10 s.

@@ -75,3 +75,31 @@ only results of up to 128 bytes are kept, which is less than their task's row, a
 
 One job gets worse: download, load, delete the download. If the loaded frame is lost, the kept path names no
 file, and the load raises. `repeatable` on the download mends that.
+
+## The rules in detail
+
+### Chains and retries
+
+A chain of steps may be fused into one task, which finishes with the last step. If its result is
+lost, it resumes after the last step that returned up to 1 KiB of plain data: `None`, numbers, text,
+dates and paths, or lists, tuples and dicts of those. A step that returned a file's name runs again
+if the file is gone. A step that is `once`, or whose function returns nothing, ends its chain.
+
+If the worker of a failed `once` task returns with the result, the failure is withdrawn. `once` means *at most* once:
+nothing can make an effect happen exactly once without help from its target.
+
+`retry` runs the failed task again, but no finished task whose result is saved. The inputs that a
+failed task shares with other tasks are kept for it, in up to 1/32 of the cluster's memory, until
+its future is released or the scheduler restarts. The retry uses them if a result that you hold was
+computed from them. Other large inputs are recomputed, unless their tasks have side effects or are
+`once`.
+
+A cancelled task stays cancelled, even if it had failed first. Only an operator can retry another
+user's task, unless that task has finished before without side effects.
+
+| Case | What happens |
+|---|---|
+| A worker dies before the scheduler hears that a task has finished. On a busy cluster that can take 0.4 s, unless the task has side effects | The task counts as unfinished |
+| The worker and the scheduler are both lost before that report is on disk, which normally takes 0.1 s. No client has heard of it by then | The same, and everything that followed the task runs again after it |
+| An intermediate task with no side effects took a large input that was lost, and was recomputed differently | It runs again on the new input, unless it returned `None`, or it led to a result that a user holds or to a side effect |
+| A user's room for results of up to 256 KiB is used up, or the state folder's disk is nearly full | A result with no side effects is saved only up to 128 bytes |

@@ -42,7 +42,28 @@ So `sessions` was still no faster than in 0.4. With those two machines swapped f
 **The question.** Do those answers hold for the code as released, on 2,000 workers too, and what do two silent machines
 cost `sessions`?
 
-**The answer.** [Real machines](../docs/real-machines.md) has every run. The fault cost 1.33 times the clean run, and
+These are all the runs of 0.5. The first table is of `5f3c1045`, on 14 machines of 8 cores, with each peer run once on others of that kind. The second is of
+`623c8028` and `14575502`, on 15 and 28 machines, with tasks of 50 ms and a floor of 154 s.
+
+| Job | Arguments | Seconds | Floor | Peers |
+|---|---|---|---|---|
+| **28 workers of 4 slots** | | | | |
+| Join of 126 GiB | `join`, as above | 35.7, 41.4 | 2.4 | Spark 86, Dask 205, Frisky none in 170 |
+| A dataframe night that keeps 84 GiB on 56 | `sessions` | 54.5 (the machines' first job), 31.7 | 4.6 | Dask `KilledWorker`, Frisky none in 150 |
+| The same, with machines cut off after 16 and 26 s | | 53.8 | | |
+| An xarray night of that size | `anomalies` | 42.9, 43.6 | 6.8 | |
+| An array of small blocks | `blocks --keep-mib 768` | 13.6, 12.7 | 0.3 | |
+| 1 GiB that every slot wants | `broadcast` | 12.3, 15.5 | 4.0 | Dask 46.8, Frisky none in 100 |
+| **14 workers of 8 slots and 16 GiB** | | | | |
+| 3.5 million tasks | `nightly --keep-mib 24576` | 60.6, 51.5 | 8.9 | |
+
+| Seconds | The night | Longest gap | Small jobs' median | Their 99th percentile |
+|---|---|---|---|---|
+| 3.1 million tasks on 1,008 workers | 178 | 1.1 | 0.40 | 0.86 |
+| The same, when halfway a fifth of the machines go silent and the leader loses power | 237 | 11.1 | 0.38 | 14.7 |
+| 6.2 million tasks on 2,016 workers | 202 | 1.9 | 0.59 | 6.75 |
+
+**The answer.** The fault cost 1.33 times the clean run, and
 no healthy worker was given up. It was not repeated on 2,000 workers.
 
 - **2,016 workers** took 201.5 s, where an earlier run with no standby and no small jobs took 186.8. We don't know how
@@ -53,3 +74,37 @@ no healthy worker was given up. It was not repeated on 2,000 workers.
 - **One node read 2,052 MiB** under a cap of 2,048, when the other machines' highest were 1,926 to 1,949. That sampler adds up
   processes one after another, so it [can count a moving result twice](bugs/audit-counts-a-starting-program-twice.md).
   We did not establish that it did here.
+
+## With the scheduler's steps in Python
+
+**The question.** The scheduler now takes a third as many tasks a second, and this night needs 20,000. Does it still end near its floor on
+1,000 workers, and what does the same fault cost? One machine can't hold them with their data.
+
+**The answer.** At `5f49bce7`, on 14 machines, with a standby and small jobs, once each. Both answers were right, and no worker passed 246 MiB.
+
+| | Seconds | Longest gap | Small jobs' median and p99 |
+|---|---|---|---|
+| No fault | 186.5 | 2.1 | 0.47, 2.42 |
+| 214 workers and the leader cut off after 1.45 million tasks | 238.6, or 1.28 times | 10.7 | 0.48, 13.0 |
+
+The floor is 154 s. Of the 32 above it, about 9 pass before the fleet is busy, and 3 at the fit. In between, it finishes 19,000 tasks a second of a possible 20,000, which costs 8.
+The other 12 are the last 30 s, at 14,000 a second, and the end. One machine spilled a third less than the rest, and may have been the cause.
+
+**The next question.** A busy scheduler has since come to read for longer before it sends, and a shuffle to use several links to a holder. Do those answers
+still hold, and are the shuffled nights any faster than 0.5's over real links?
+
+At `46d8e3f6`, on other machines, the clean night took 254.5 s and the fault 289.0. Was that the build or the machines? A third set of machines was to run both builds in turn.
+
+**It was the machines.** The later build, `ef47aa77`, took 186.4 s there, so the earlier was not run to its end. In the slow run 32,072 tasks ran again with no fault, as they
+do to avoid a sick disk, and small jobs took 1.5 s, which suggests a slow scheduler too. Neither was traced. On the third set the scheduler used a whole core, and guards a
+tenth of the workers' cores.
+
+**The shuffled nights are no faster than 0.5's there.** These took turns on the second set, in this order. Every answer was right.
+
+| Seconds | `46d8e3f6` | 0.5 | `46d8e3f6` | 0.5 | `46d8e3f6` | 0.5 |
+|---|---|---|---|---|---|---|
+| `join` | 86.2, the machines' first job | 55.2 | 46.1 | 68.7 | 61.2 | 49.9 |
+| `sessions` | 34.5 | 56.5 | | 36.9 | 40.3 | |
+| `anomalies` | 69.9 | 66.1 | | | | |
+
+The join's links alone need about 30 s.

@@ -61,3 +61,34 @@ the tasks that were already sent.
   when they were sent. A quota of 100 MiB reached 116. Now a count is as fresh as 2% of the
   scheduler's time allows, and every task is checked as it is sent: 96 MiB. Under that quota, a
   stream of 1,000 MiB takes 1.1 to 1.2 s, against 1.0 to 1.1 with none.
+
+## The rules in detail
+
+### Full and failing disks
+
+| Failure | What happens |
+|---|---|
+| A spill disk is full or failing | The worker pauses and says why. It lets one task finish, and tries the disk again each second. Tasks that it has no room for go to other workers |
+| No worker has room for one task's result | The task fails with `ClusterFull`, once `full_timeout` (15 s) has passed with no similar task finishing |
+| The cluster's memory and disks are nearly full | The tasks of users who keep much are held back, so that small jobs go on. After `full_timeout` with nothing running that would free room, the largest such job fails with `ClusterFull`. While a cut-off worker is expected back, or the cluster would not be nearly full if those that left were replaced, that wait is put off for up to `holder_timeout` |
+| A spill disk's reads fail | They are tried each second. After 20 s the cluster goes on without that copy, but uses it again if it becomes readable |
+| A spill disk hangs | After 20 s the worker takes no work, and hands back its queue and the tasks that are paged, have batches on it, or wait for the disk or for memory. If reads hang, they are treated as failed |
+| A spill file or a transfer is corrupt or truncated | Its checksum fails, and another copy is fetched, or the result is recomputed |
+| The state folder's disk is full or failing | `status` says so. A call that stores data waits 10 s, and then fails with `ClusterFull`, as does whatever depends on it, such as `fire_and_forget`. Submit it again, since `retry` can't. No task is sent, and no result or error is delivered, until the disk works again. Jobs then go on. Workers keep what has ended meanwhile for the next scheduler, so make room before you stop them. The same holds for a disk that has hung for 10 s, and for a leader that can't reach etcd |
+| A scattered value or a large argument in the state folder is damaged or missing | It is copied back from a standby or a worker. A lost worker that had it is [waited for](../docs/reference/promises.md#when-a-recomputed-result-differs). With no good copy, what needs it fails with `DataLost`, until one turns up. Such files are checked at startup, when read, when they change, and daily |
+
+### Quotas
+
+The default, `auto`, is 80% of the room that other users leave. On workers, a user who is alone may
+fill the cluster, and the last fifth is lent to a job that will fit while the others are idle.
+
+Copies that the memory manager makes don't count. Those of `scatter` and `replicate` count for the
+user who asked. Extra copies of someone else's result are maintained only while the client that
+asked holds it.
+
+A result's size is known once a similar task has finished. Until then, it is assumed to be like the
+user's largest results, and near the quota such tasks run one at a time. So a user can exceed a
+quota by one result, or by the tasks already sent if those turn out larger. The ranks of a gang
+start together, so they go by the smallest result of the last kept gang of that function, and a first
+gang may exceed it by all its results. Results of up to 1 KiB
+are held back only once similar ones take 1 MiB, so that a user at the quota can still sum what they keep.

@@ -106,3 +106,22 @@ The two checkers found different things. The simulator found the hangs and the m
 as 1 seed in 10,000. It missed the redone work, because under faults it allows any recomputation,
 while the harness works out which were needed. It also missed fencing and the timers, which live
 outside the state machines.
+
+## The rules in detail
+
+### A scheduler or a client that fails
+
+| Failure | What happens |
+|---|---|
+| The scheduler stalls or is cut off | Tasks [keep running](../docs/reference/promises.md#leases). It counts nobody as silent while it hears from no one, and no worker while it is behind with its connections |
+| One of its [helper processes](link-processes.md) dies, or hangs for 10 s | Another is started. Its workers reconnect, and keep their results and running tasks |
+| Its folder is removed or replaced, or can never be written again | It acknowledges nothing more, says why, and exits |
+| A second scheduler opens the same folder | The second is refused |
+| It has been replaced, and hears from a worker or client that has seen its successor | It exits |
+| A request, job or worker triggers a bug in the scheduler | The scheduler exits. If the same one does so again within 60 s of the next start, it is refused from then on, with an error. Such a worker keeps its results, and is let in once it has been restarted. Each scheduler that leads counts for itself |
+| A client is cut off | It loses nothing if it reconnects within `client_grace` (60 s), or its own `grace`. For a client in a task or a script, that time does not run while its worker is out of touch and [may still be running it](../docs/reference/promises.md#leases) |
+
+A restarted scheduler waits up to `recovery_wait` (10 s) for the first worker that it knew, and then
+up to `worker_timeout` for each next one, until most are back. The rest have until 1.5 s after the
+latest. A client that is late back loses nothing, since it is told of results, and its releases take
+effect, only once they are recorded.

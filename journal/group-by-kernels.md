@@ -40,4 +40,4 @@ The last row lost, so pandas keeps keys that a sample shows to be under about 13
 first step of the group-by fell from 32.0, 29.8 and 26.8 core-seconds to 10.7, 9.6 and 9.8. The night
 itself went from 21.1, 18.9 and 20.2 s to 19.8, 17.7 and 19.8.
 
-Means, minima, text keys and nullable columns are still pandas' own.
+Means, minima and nullable columns are still pandas' own. [Text keys](text-kernels.md) came later.

@@ -130,3 +130,26 @@ Shared memory that two children of a pool mapped was still charged twice in abou
 new map counts in full until a survey finds that it is a duplicate, and the worker read the total just
 after its survey, by when another child could have mapped it. It now asks for what the survey itself
 found. The case then held 120 times in a row.
+
+## The rules in detail
+
+### What counts
+
+| In `status` | What it is | Size |
+|---|---|---|
+| `OVERHEAD` | The worker process, its watchdog, and a safety margin | About 18 MiB, plus 8 MiB or 1/64 of the cap. Each further slot that has a core adds 8 MiB, up to another 1/64. Shared huge pages add 4 MiB for each disk thread |
+
+Results are kept serialised, checksummed and immutable, in shared memory. Those of over 4 pages take
+whole pages. Each result also costs 512 bytes of bookkeeping, which stays in memory when the result
+is spilled.
+
+A task is charged for its shared memory: any file on a tmpfs, memory file or System V segment that
+it has open or mapped for writing.
+
+- Such a file counts once, however often the task and its children map it, at its used or its mapped
+  size, whichever is more. Two tasks that attach one segment by name are each charged for it.
+- A file that a plugin opened is charged to the plugin's process, apart from what tasks add to it.
+- What a task wrote to a tmpfs file that it has closed counts until the file is removed or the task
+  ends, as far as that file system has grown. After that, or if a program without the allocation
+  hook closed it, it counts only if the worker has a cgroup to itself. Under cgroup v1, a worker
+  with its own process ids takes only its container's group for its own.

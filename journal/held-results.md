@@ -50,3 +50,39 @@ a run is blocked so, and now ends only such a run. The rest finish.
 Deleting the putting off of needless runs was a wrong guess. Without it, each run that ends lets
 another begin, so a returned original waits for its whole lineage. It came back, at half the size.
 So did the hand-over from a retiring worker: an original that waits is now copied like any result.
+
+## The rules in detail
+
+### A result that differs
+
+A task that is unseeded, or reads a source that changes, may give another value when it is
+recomputed. Two versions of a result are never mixed in one answer. So everything that was derived
+from the first version is recomputed too, unless some of it can no longer change:
+
+- A result that a user has read, holds a future for, has published, or has waited for and released.
+  But if it is lost before the user's program has seen it finish, it simply becomes pending again,
+  so `gather` and `wait` survive a lost worker. That needs the client to be connected, and the
+  scheduler to stay up.
+- The result of a task that has [side effects](../docs/reference/promises.md#how-side-effects-are-detected), or
+  that returned `None`.
+- A result that the scheduler has [saved in place of its
+  lineage](saving-a-loop.md).
+
+In those cases the scheduler [waits for the lost worker](../docs/reference/promises.md#when-a-recomputed-result-differs), and then
+raises `ResultDiverged`.
+
+If the task starts a program or sends a request, the original may disagree with what its second run
+sent. So it raises that error at once, as do the unread results that came from it. Held results that
+were not lost stand, and their client gets a warning. No copy of a result that you hold or have
+published is deleted for any of this: once its worker is back, `retry` gives you the original.
+
+Some results are known to differ, so they are saved in the state folder: one that holds futures, and
+up to 16 MiB of a lazy collection with delayed calls, or of an unseeded model in one of dask-ml's
+incremental searches. Its future is pending until then. That stops once a user would take over a
+quarter of their `state_quota`, or of the disk's room, except for results of up to 16 MiB that hold
+futures.
+
+Results whose bytes differ are compared by a hash of their values. That ignores caches, padding,
+data under masks, Arrow's chunks, pandas' blocks, the order of sets of objects, and which equal
+parts are one object. It also ignores the timings of dask-ml's searches, and the times and ids of
+Prefect's states. Any other attribute counts, such as a time that your task records.

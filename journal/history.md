@@ -87,3 +87,37 @@ latest news the client may have missed.
 - A span is an annotation, and annotated graphs are run unoptimised. Naming a job would have slowed
   it, so that annotation is passed over.
 - `submit(job_name=)` was not added: programs may pass that keyword to their own functions.
+
+## The rules in detail
+
+### What is kept
+
+The history is in the state folder, so it survives a crash or a takeover. An interrupted job has one
+record, whose figures may lack its last second or 1% before the crash, and the tasks that ended
+while there was no scheduler. A job that was under a second old may show the restart as its start.
+
+A job's outcome is the last one that its client was told. To keep that true, its first error and its
+last results reach the client only once they are on disk. That adds one disk write to each
+`submit(...).result()`. If the disk is failing or has been stuck for 10 s, only clients whose tasks
+had side effects keep waiting. A retried job counts as failed until all its tasks have finished.
+
+The default `history_size` holds about 48,000 one-task jobs, while a large job takes tens of KiB.
+
+| When | What happens |
+|---|---|
+| The history is full | Jobs of under a second, a minute, an hour, and longer each have a share of it, and failed jobs have their own. The oldest records go from the most overdrawn share, and from the user who has most in it |
+| A record has been dropped | Its job still counts in its user's totals, by the hour in which it ended, except in a search by name or state |
+| The disk is filling | The history shrinks to an eighth of the room, but not below 1 MiB |
+| The disk fills suddenly, or fails | The history is full once it has grown by another 512 KiB, or to 1 MiB if that is more. Restarts add at most 512 KiB in all |
+| A record is damaged | It is dropped, with a warning |
+
+### The dashboard
+
+The charts reach back twelve hours, or to the scheduler's start, whether or not anyone was watching.
+Any number of open dashboards cost the scheduler about one snapshot a second. The page loads nothing
+from the internet.
+
+Its port and certificate are kept in the state folder, so an open page carries on after a restart.
+Each standby has its own, and serves a dashboard only while it leads. An open page moves to the new
+leader, or offers a button for each standby if the browser does not trust that certificate yet. A
+tunnel must be opened again, to the new leader.

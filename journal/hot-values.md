@@ -164,3 +164,77 @@ against 16.4 and 16.9, which we put down to whether the host had taken those pag
   were loaded for nearly every task: batches took 22 to over 60 s. From 512 KiB, they take 8 or 9 s.
 - A frame's first look-up builds a hash table, which each fork did for itself: 33 s. The holder now
   builds it.
+
+## The rules in detail
+
+### Where a loaded value lives
+
+| The value | Where it is kept |
+|---|---|
+| An array, or a frame of numbers or Arrow text that is not a lookup table | In the worker's shared memory. Tasks map it, and there is nothing to load |
+| Under 512 KiB as stored, or too small for sharing to save 128 MiB or 1/16 of memory | In each process that has used it, until that has been idle for 10 s or the memory is needed |
+| Any other | In one parent process, from which the processes of the tasks that take it are forked |
+
+A *lookup table* has a pandas index of 16,384 labels or more that is not a range, and is either
+unsorted or hot. It is kept loaded so that its hash table is built only once, if both fit in half
+the cap. One of over 16 hot results of the same function counts as a partition instead: it is kept
+only once a task has built that table, and only while there is room to spare.
+
+- The parent process ends when its values are released, when memory is needed and no task on that
+  worker takes them, or after 5 minutes unused. Your own plugin or `client.run` makes your tasks
+  load the value again, but another user's does not.
+- Tasks whose values don't fit in memory together take turns, of up to 10 s.
+- The parent has run no task, so its forks repeat nothing that tasks have left in modules. Each
+  fork imports the task's module for itself.
+- If loading the value imports a module of your own, or leaves threads, open files or shared memory
+  maps, each process loads its own copy, and only as many run as fit. A module counts as your own
+  unless it is in the standard library, among the [shared libraries](process-tree.md#reuse-of-processes) or those listed below, or imported by one of them. A class of your script's needs no import.
+
+**Persisted partitions** of 512 KiB or more also stay loaded from their second use, if they are
+mostly Python objects or a task has built their index's hash table. They are unloaded when memory is
+needed, after 60 s unused, or when their process has been idle for 10 s.
+
+### What a task pays
+
+A loaded value is given to another task only if it is known to be unchanged. That can be known of:
+
+- Numbers, text, dates (including cftime's) and the like, Python's containers, and locks.
+- Instances of Python classes, whatever their `__getstate__` leaves out. If a class or function was
+  pickled by value, as those of `__main__` are, its attributes and globals count as part of the
+  value.
+- NumPy, pandas, xarray, Arrow and polars data, SciPy's sparse matrices and k-d trees, torch
+  tensors, random generators, and scikit-learn, XGBoost and LightGBM models.
+
+If the value contains anything else, every task is assumed to have changed it. Examples are a
+database, an open file, an `lru_cache`, a subclass of `DataFrame`, and a class with `__del__`. A
+value is also not reused after a task that makes or takes an unpicklable result.
+
+Filling a cache inside the value counts as a change, except for the caches of pandas and xarray. So
+does a query of scikit-learn's neighbour trees, which count their calls.
+
+After each task, the worker checks the memory pages that the task wrote to.
+
+| The task | Pays roughly |
+|---|---|
+| Reads numbers from a flat table, or calls a fitted model | Under 1 ms |
+| Reads strings, containers or instances, on Python 3.12 or later | Nothing, since the objects are made immortal |
+| The same, on Python 3.11 | A copy of each page that its process touches for the first time, and a check of each page of containers that it touches |
+| Changes the value's dicts, lists or attributes, as many tasks before it have | One more load. After that, such changes are undone in place, at 5 ms for each million items. That is not done for a value of over 64 MiB, or if the task keeps a reference to part of it |
+| Changes anything else, or takes a value that can't be checked | A new fork for the next task, which takes 10 ms and loses what the process had cached. For a value with no parent process, a new load |
+
+Copied pages are charged to the task, so fewer tasks run at once if they would not all fit. Finding
+the written pages is 10 to 50 times slower before Linux 6.7, or where `userfaultfd` is forbidden, as
+by Docker's default profile.
+
+### Generators
+
+| The generator | What happens |
+|---|---|
+| Is in a task's arguments or inputs, or in the globals of a `__main__` function | The task gets a copy. If two of a client's tasks draw from copies of one generator, the second fails. If they should draw the same numbers, call `copy.deepcopy(rng)` in the task. Under joblib each batch draws from its own copy, as in joblib's own processes |
+| Is unseeded, and was made on the worker | Each forked process seeds it afresh |
+| Is seeded, and was made on the worker, as when a module is imported | Every process draws the same numbers, as if each had imported the module |
+| Is the global one of `random`, `numpy.random` or torch | Each forked process seeds it afresh. If a plugin seeded it, one process continues from that seed |
+
+A seed that was taken from the clock or the process id counts as a seed, and so does a state that
+was set by hand. An unseeded MT19937 or SFC64 that has drawn 2²⁶ numbers before the fork can't be
+told from a seeded one.

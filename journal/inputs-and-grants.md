@@ -100,3 +100,14 @@ between tasks. A fresh process holds 9 MiB. A look-up of a 1 MiB part in a 32 Mi
 - Python 3.11.7 raised no audit event when a thread started, so `Thread.start` is wrapped.
 - Sorting every set would make its bytes repeatable, but would change the order that a single
   machine sees for sets of numbers. Only sets with members that hash by address are sorted.
+
+## The rules in detail
+
+### When memory is reserved
+
+| When | What is reserved | In `core/worker/` |
+|---|---|---|
+| Before an input is fetched or read back | Its pages in shared memory | `records` |
+| As a task starts | What similar tasks have needed | `admission` |
+| When the task grows past that | More, once room has been made. The oldest task goes first | `grants`, `reclaiming`, `restarts` |
+| When it returns | Pages for the result, unless they were reserved at its start, or else space on disk | `grants` |

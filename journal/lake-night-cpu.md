@@ -53,6 +53,29 @@ Core-seconds of the run of 16.6 s, of the 266 that its cores had.
 
 The second column is a sum of timings of the libraries' calls on one file, with estimates for our own.
 
+## The selective night
+
+It took 12.6 and 13.7 s in two traced runs, against 26 for release 0.5 and a goal of 6.5. It keeps an eighth of the rows, but
+reads all of the events and a table eight times as large: 5.9 GiB. The quicker run:
+
+| From, to | Step | Core-seconds in tasks | What stands in the way |
+|---|---|--:|---|
+| 0 to 1.5 | Imports and planning | | The client's and then the workers' |
+| 1.5 to 3.9 | The table and its sieve | 8 | Most slots idle for the last 0.6 s |
+| 1.5 to 8.7 | Reading, filtering, sifting and cutting | 62 | About half is fetching and decoding |
+| 8.8 to 10.4 | Merging | 14 | The side that is indexed has repeated keys, and rows are looked up twice to bound the result. About 6 could go |
+| 10.7 to 12.5 | Scoring and writing | 15 | Arrow's encoder, and requests |
+
+Workers, guards and imports take 25 more, and the S3 server 29. The server and decoding alone are about 60 core-seconds, or 3.8 s of
+16 cores. With the imports and the last step that is 7.1 s, before any filter, shuffle or merge. So the goal is out of reach.
+
+## Zarr
+
+Taking the mean from 2.8 GiB on SeaweedFS, rechunking, writing that and reading it back, on three workers of four slots
+and 16 cores, took 13.6, 13.4 and 14.0 s. Release 0.5 took 21.4, 19.6 and 19.8, so the gain is 1.46 times, against a goal
+of 1.6. In a traced run a third larger, tasks computed for 95 core-seconds, and took 300 s in all: the rest was waiting, for the
+storage or for a slot. The server's share of the cores was not measured.
+
 ## What failed, or was left
 
 | Idea | Result |

@@ -44,3 +44,19 @@ Eight results of 4 MB from four workers took 4.0 s each, and now take 0.03 to 0.
 
 Releasing a job lets its running tasks finish, on purpose: another task's error should not cut a write
 short. Ctrl-C says more than that, so it now cancels the job, but for its `once` tasks.
+
+## The rules in detail
+
+### Fetching results
+
+| What | On a laptop |
+|---|---|
+| Sending a graph | Takes three to six times as long: about 40 µs for each task |
+| Loading a result that is many small Python objects | Takes about five times as long. Arrays and dataframes are not affected |
+| The order of tasks | Is simpler, so a job such as a long matrix product may keep more results at once, and spill |
+
+| `direct_to_workers` | Results come |
+|---|---|
+| `None`, the default | From workers once one has answered, and until then through the scheduler. The client tries a worker in the background, and a fetch waits for that try for at most 5 ms, plus 1 ms for each MiB |
+| `False` | Always through the scheduler |
+| `True` | From workers. One that does not answer costs 4 s, and is then left to the scheduler for 10 s |

@@ -107,3 +107,17 @@ to 26 to 29, and the deciding process from 44.5 to 38. They were not timed apart
 A third of what is left is the kernel's `write`, which on loopback includes delivering the packet,
 and about a sixth is OpenSSL. A native loop could save at most the other half, in processes that
 run beside the scheduler and are not its limit, so it was not built. Only fewer frames would do more.
+
+## The rules in detail
+
+### Helper processes
+
+Past 32 workers, or two on other machines, the scheduler starts helper processes for the further
+workers' TLS and heartbeats. There is up to one for each core beyond two: at least one, and at most
+six. Each takes 30 to 45 MiB, and needs no setting or port. With 2,000 workers the scheduler uses
+about two cores, and more cores shorten the reconnection after a restart.
+
+A scheduler with 4 or more cores keeps one of them busy polling while a client asks for results less
+than 4 ms apart. Past 100 workers, concurrent calls of `status`, `scheduler_info()` and
+`processing()` share one snapshot. That is never older than the call, but the call may wait for it:
+up to a second at 2,000 workers.

@@ -102,3 +102,66 @@ For the same reason a fetched copy holds its result.
 Each distinct amount had a queue, and every task's end searched them all: 3,000 amounts kept another
 client waiting about a second. Amounts within a factor of two now share a queue, and those that fit
 no worker wait apart, so that they block nothing. The other client waits 6 ms.
+
+## The rules in detail
+
+### Unpicklable results
+
+| A result that | Such as | Fetching it gives |
+|---|---|---|
+| Can't be pickled | A connection, a generator, an open binary file, an ONNX session | An error |
+| Deletes something when it is garbage-collected | A `TemporaryDirectory`, or an object whose `__del__` removes a folder | A copy, whose `__del__` never runs |
+| Is an h5py handle, or a text file that is open to read and write | | A copy |
+
+Nothing shows whether a task has used such a value up: a socket may be a connection, or a stream
+that is now half read. So no task is given the same one twice, whether it runs again for `retries`,
+for `retry`, or because its result was lost.
+
+| The value | A task's second run | If the value is lost with its worker |
+|---|---|---|
+| Only this task has taken it | Gets a new one, from a second run of the task that made it | It is recomputed |
+| Only this task has taken it, and it is a file that is open to write, which the first run wrote to | Fails with `DataLost`, and the file stays as it is. Open it in the task that writes | The same |
+| Other tasks have taken it too | Fails with `ResultDiverged`, which names the value and the first run's error. The value still serves the others | It is recomputed, with all that came from it. If some of that [can't change](../docs/reference/promises.md#when-a-recomputed-result-differs), it fails with `ResultDiverged` instead, so that no file is emptied |
+| Other tasks have taken it, and a `repeatable` task made it | Uses it again | It is recomputed, and what came from it is kept |
+
+A value that can be pickled, such as a `TemporaryDirectory`, needs no annotation for a retry as long
+as its pickle is unchanged.
+
+### Limits of finalisers
+
+**A result's finaliser** is stopped if it is about to remove or rename a file, start a program,
+connect or send a request. The result then stays in its process, and the finaliser runs from its
+start when the result is released. A copy that you fetch keeps the result alive, until you drop it
+or close the client.
+
+**For an argument or a scattered object**, only the original may delete its files. It is kept alive
+while you hold the call's future, and until the tasks that take that future are done. A copy's
+`__del__` is stopped before it removes a file that the copy did not create. If no task has changed
+the copy, it is also stopped before it connects, sends a request or starts a program.
+
+| Limit | What happens |
+|---|---|
+| A result's finaliser removes a file in native code, as through `ctypes` or Arrow | The task fails, naming the class and the path, if the object holds that path or is left with an empty folder. Any other removal goes ahead, since it looks like SQLite removing its own log |
+| An argument's `__del__` deletes in native code, over an open connection, or by a request after a task has changed the copy | Each copy does so, as on Dask, since that looks like saving its rows. Create the object in a task instead |
+| A changed copy of an argument is stopped at a removal | The rest of its `__del__` does not run. If that may do more than tidy up, the task fails with a `RuntimeError` that names the class and the path. Save and clean up in the task itself, as in a `with` block |
+| Such a copy only tidies up | It is stopped, with a message. A file that the task made stays, unless the copy holds its path |
+| Such a copy outlives its task, as in a reference cycle | Its `__del__` runs to the end, removals included, as on Dask |
+| A task returns only a folder's name, or a global that owns the folder lets go of it | The folder is deleted, as on one machine |
+
+### Views and exit handlers
+
+Two results share no objects and no memory, since they may be on two machines. A bag's partition
+counts as a result, and so does a joblib argument of over 1 MiB. So `is` tells them apart, a write to
+one misses the other, and a persisted `x.T @ x` may differ in its last digits from that of one array
+and its view.
+
+Views whose array is not with them also become separate arrays, where sharing would multiply their
+size:
+
+- They have gaps and would need four times their own size, as a row and a column would.
+- They are in two arguments, of which one is over four times the other's size.
+
+A task process can end during a job, and its exit handlers then run. A scratch file that results
+name should stay, and a spool that has been saved should go, but their removals look alike. So what a
+handler removes from Python stays, unless that handler has read or made it from Python, makes something
+in its place, or has started a program. What a program or native code removes is gone.

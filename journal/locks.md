@@ -69,3 +69,33 @@ These were measured before a `get` was confirmed.
 | Acquire and release | 1.7 | 0.8 |
 | Put and get | 1.3 | 0.6 |
 | A task that takes one lock, on four workers | 0.8 | 1.0 |
+
+## The rules in detail
+
+### Calls and holders
+
+`Lock`, `MultiLock`, `Semaphore`, `Event`, `Variable` and `Queue` are kept in the state folder, so
+they survive a restart or a takeover, and each call takes effect once. Values stay until they are
+taken or deleted, and count towards their user's quota. Equal names, such as `7` and `np.int64(7)`,
+are one name.
+
+Without `client=`, each belongs to the client that is current when it is made, or else when it is
+first used. It takes the current one again only once that client is closed, or in another task.
+
+Each value in a queue goes to one getter. It leaves the queue only when the getter has confirmed it,
+so it goes back if the getter dies or is cut off first. A `get` that is cut off while it confirms
+waits for the scheduler's answer, even past its timeout.
+
+A call with no timeout waits for a scheduler that is away. A call that times out is never sent
+later. If it had already been sent, it may have taken effect, and its error says so.
+
+A lock is never held twice. It goes only to a waiter that confirms it, and only when its holder is
+known to have stopped:
+
+| The holder | What happens |
+|---|---|
+| Is a task that ends, or a client that closes | The lock is released |
+| Dies, on a machine where the scheduler or a worker still runs | Its process is seen to be gone, and the lock is released |
+| Is a task that holds the GIL, on a healthy worker | It keeps the lock, and others wait |
+| Is a task whose worker is frozen, cut off or lost | The lock is released when that worker's [lease](../docs/reference/promises.md#leases) expires, with the same exceptions as a lease has |
+| Is any other client, or a thread that has outlived its task, and is frozen, cut off, or dies with its machine or container | It keeps the lock, even if it loses its session. After 30 s, waiters get `HolderSilent`, which names it. Once you know that it has ended, call `reset()` on the lock |

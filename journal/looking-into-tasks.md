@@ -43,3 +43,21 @@ Dask forwards logs with a worker plugin. On a shared cluster that plugin outlive
 crashes, and its handler on the root logger turns `logging.basicConfig` into nothing for every
 user's tasks. Here the loggers' names travel with each task, and the handler is there only while that
 task runs. The price is that tasks submitted before the call don't forward.
+
+## The rules in detail
+
+### Each call
+
+| Call | Gives |
+|---|---|
+| `client.processing()` | The keys that each worker is running or has queued |
+| `client.call_stack(futures)` | The stack of each running task. With futures, only theirs and those of the tasks that they wait for |
+| `client.profile(key, start, stop)` | A tree of where tasks spent their time. It is a flame graph in a notebook, or with `filename=` |
+| `client.get_worker_logs(n)` | Each worker's latest 128 KiB: its own log, its tasks' prints and tracebacks, and what they logged to `distributed.worker` |
+| `client.forward_logging(name, level)` | That logger's records from this client's later tasks, up to 256 KiB a task |
+| `performance_report(filename)` | One file with the profile and the reports of up to 50 of the block's jobs: failed ones first, then the longest |
+
+The profiler samples each task's own thread 100 times a second at first, and 4 times a second after
+about ten seconds. Threads and processes that a task starts show as the line that waits for them. A
+worker keeps its most recent stacks, in a thousandth of its cap and at most 4 MiB. A worker that
+does not answer within 3 s is left out of stacks, profiles and logs.

@@ -127,3 +127,26 @@ A table of 2 GB in one partition was merged under caps of 4 GiB, with an index o
 - A table's text key is copied into its index, which makes that stand alone.
 - A table of several partitions that Dask broadcasts keeps Dask's task for each pair of partitions.
   One task for all would store less, but would need the whole table to fit.
+
+## The rules in detail
+
+### Which calls have an index
+
+| The call | Has an index if |
+|---|---|
+| `merge`, `join` | One side has one partition, or is a pandas frame. If Dask broadcasts several partitions, each has its own. Not if both sides are joined by their indexes, or one by a `MultiIndex` |
+| `Series.isin` | There are 64 values or more, and none is null |
+| `Series.map` | It is given a series or a dict of 64 entries or more, with no null or repeated label |
+
+Keys may be one or several columns of integers, floats, times or text, with nulls and repeats.
+pandas itself compares any others, and so hashes the table in every task: a table's categories,
+decimals, periods, nullable floats, times in two units, and signed with unsigned integers.
+
+An index takes 21 bytes a key, and a copy of the keys unless they are one column of numbers or
+times. Repeated keys add 4 bytes a row and 8 a key. pandas 2.2 also copies the table's other columns
+in each task.
+
+Any other inner, left or right merge of 20,000 rows or more in a task, your own calls of pandas
+included, builds such an index on the spot, if that is quicker than pandas' own way. Likewise a
+group-by of 50,000 rows or more numbers its integer or time keys, and adds up its sums, with quicker
+loops. The results have pandas' own bits.

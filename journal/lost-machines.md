@@ -40,3 +40,27 @@ So it takes 4 tasks that then succeeded elsewhere, or 64 that were not tried aga
 hold no recent result of that group. Failures are counted by user and name, as counting by job missed a series of small ones.
 
 Trying a task again that has no `retries` would hide the fault altogether, but would break the rules for running twice.
+
+## The rules in detail
+
+### Waiting for a lost worker
+
+Some lost results [can't be recomputed to the same value](../docs/reference/promises.md#when-a-recomputed-result-differs). The
+scheduler then waits until every worker that had a copy is back, is known to be gone, or has been
+away for `holder_timeout` (180 s). `status` names those workers, and a call's own `timeout` still
+applies. A worker is known to be gone when:
+
+- the scheduler, or a worker in the same machine and container, sees that its process has ended, and
+  4 s have passed;
+- another worker joins with its name or address; or
+- an operator runs `slackwater retire --gone NAME`.
+
+Whatever needs the result then fails with `ResultDiverged` or `DataLost`, naming the worker, or with
+the error that the recomputation raised. While you hold such a failed future, its job's other
+irreplaceable results are kept, unless the scheduler restarts. If the worker returns after all, the
+failure is withdrawn, and `retry` continues from its copies.
+
+A scheduler restart begins the wait afresh, and makes it at least 30 s. The same wait applies to a
+copy that a connected worker can't read, until it can be read or proves damaged. There,
+`retire --gone` gives up the copy but keeps the worker. A task, `scatter` or `replicate` that fits
+only on a larger worker that is away waits likewise, and for 30 s once that worker has ended.

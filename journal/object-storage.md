@@ -91,7 +91,7 @@ past 2,000 files it is worked out only if a sort needs it.
 
 ## Results
 
-[The manual](../docs/reference/object-storage.md#speed) has ten nights: 1.35 to 12 times as fast as
+[The table below](#ten-nights) has ten nights: 1.35 to 12 times as fast as
 0.5, which includes other changes of the same time. With a fifth of requests refused, five of them took
 0.98 to 1.18 times as long. They were timed before the changes for one slot. The changes were not
 timed one by one on a quiet machine.
@@ -104,3 +104,60 @@ timed one by one on a quiet machine.
 - Over plain HTTP botocore takes a SHA-256 of each upload, as well as a CRC-32.
 - The `zarr` night is mostly compression.
 - GCS and Azure gain only the lending.
+
+## The rules in detail
+
+### Requests
+
+| Call | On S3 |
+|---|---|
+| `read_parquet`, in the client | One listing, from up to 32 places at once. Footers for `filters`, row groups or divisions are read 32 at a time |
+| `read_parquet`, in a task | The wanted columns of the wanted row groups come in ranges of about 3 MiB. A partition's later files are fetched while the first is decoded |
+| `read_csv`, `read_json` and `read_text` with a `blocksize` | A block's bytes come in ranges, once |
+| `from_zarr`, `open_zarr` | A chunk takes one request, or ranges if it is over 6 MiB |
+| Any other read of over 6 MiB through s3fs in a task, your own too | It comes in ranges |
+| `to_parquet`, `to_csv`, `to_json`, `to_orc`, `to_textfiles`, `to_avro` | A file of over 8 MiB goes up in parts of 5 MiB while it is encoded. With `partition_on`, the next file does not wait for it |
+| `to_zarr` | A chunk of 10 MiB or more goes up in parts |
+
+All these bytes are in the task's own memory, so they count against [the cap](../docs/reference/memory.md). A writer
+holds up to 45 MiB that are not yet sent. Its task ends only once its objects are committed.
+An object that goes up in parts has an ETag that is not its MD5.
+
+A process has up to 32 connections, unless you set `max_pool_connections` or `max_concurrency`.
+
+| If an object is replaced | Then |
+|---|---|
+| After planning, and one task reads all of it | The task reads the new one, as on Dask |
+| After planning, and several partitions share it | Their tasks raise `s3fs.utils.FileExpired` |
+| While a task reads it | The task gets one version whole, or raises that error |
+
+A request that is answered with 429, 500, 502, 503 or 504 is sent again after up to 20 ms. The wait
+doubles each time, for 11 attempts and about 10 s in all. s3fs repeats that for `SlowDown`.
+If you set `retries` in `config_kwargs`, or a retry mode or count in the environment or a profile,
+botocore's rules apply instead.
+
+These take Dask's own path:
+
+- Any other file system: GCS, Azure, Arrow's (`filesystem="arrow"`), a cache, or a subclass of s3fs's.
+- `version_aware`, `cache_regions`, and `max_concurrency=1`.
+- Reads with `open_file_options` or `read` options, or another engine.
+- Writes with `default_block_size`, `fixed_upload_size`, or `acl` in `s3_additional_kwargs`.
+
+### Ten nights
+
+`python -m benchmarks.remote_reads slackwater [--busy 0.2]`: a new worker of 4 slots and 2 GiB, and a
+stand-in for S3 with 40 ms a request and 80 MB/s a connection, together on five cores of an AMD EPYC.
+Seconds, as the median and the worst of three runs.
+
+| Night | Version 0.5 | Now | With a fifth of requests refused |
+|---|---|---|---|
+| 1,200 small Parquet files | 19.9, 21.8 | 9.5, 9.6 | 10.0, 10.6 |
+| 48 large ones | 15.1, 15.7 | 5.7, 6.4 | 6.7, 6.9 |
+| 5 columns of 200 | 54.6, 55.6 | 4.8, 5.1 | |
+| `filters` over 400 files | 72.7, 73.7 | 6.2, 6.3 | |
+| Read and write Parquet | 22.5, 22.7 | 11.3, 11.7 | 13.3, 13.4 |
+| `partition_on` | 36.6, 38.4 | 6.3, 6.3 | |
+| Large CSV files | 13.1, 13.9 | 4.3, 4.7 | 4.2, 4.3 |
+| 800 small ones | 11.7, 13.0 | 6.9, 7.2 | |
+| Read and write Zarr, in chunks of 32 MB | 18.4, 18.7 | 13.6, 14.5 | 15.7, 16.4 |
+| In chunks of 0.8 MB | 20.6, 21.9 | 10.6, 10.6 | |

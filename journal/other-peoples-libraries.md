@@ -91,3 +91,52 @@ lives in one process beside it that all clients share.
 LightGBM passes a bound socket from task to task. Sending the descriptor between processes would
 serve sockets alone. Instead any such value stays in its process, and the store has a stub. Each stub
 is unique, since nothing can show that a value which was made again is the same.
+
+## The rules in detail
+
+### Libraries
+
+`tests/libraries` runs these versions, with Dask and `distributed` 2026.8.0 and 2027.1.0. A version
+that can't work with Slackwater still imports, and raises an error that names it when it is first
+used with a cluster.
+
+Libraries import their functions from `distributed`. So while a Slackwater client is the default,
+and in its tasks, these are redirected to Slackwater: `wait`, `as_completed`, `progress`,
+`futures_of`, `fire_and_forget`, `get_client`, `default_client`, `Client.current`, `get_worker`,
+`worker_client`, `secede`, `rejoin`, `performance_report`, the locks and queues, and
+`scheduler="distributed"`.
+
+Once `slackwater` is imported, a `distributed.Client`, or a subclass, becomes a Slackwater client if
+it is given a Slackwater address. One that is given a Dask scheduler keeps working. With both in one
+program, a future goes to the system that made it, and other calls go to the newer default client,
+unless you pass `client=`. Without that import, a Dask client or worker can't connect, and the
+scheduler logs the attempt.
+
+- **joblib.** A writable `np.memmap` in a call is shared with workers on the same machine that may
+  open its file. Other workers get a copy that raises if it is written to.
+- **dask-ml.** As on Dask, a grid search retries a failing fit for ever, unless `error_score` is a
+  number.
+
+Training runs one task, or *rank*, on each worker that holds data, with a thread for each slot. That
+worker's share of the data must fit in its memory together with the library's own structures.
+
+Ranks start together. If one fails, all are stopped and `fit` raises. If the cause was the loss of a
+worker, or of the scheduler, beside which XGBoost's tracker runs, you are warned and training starts
+again, up to twice. It waits 15 s for a replacement worker, and otherwise divides the data among the
+rest. The tracker listens on the network that leads to the workers, unless XGBoost's `coll_cfg`
+names an address. On several machines, an operator must [trust that network](../docs/reference/security.md).
+
+A pause or a cut that ends a rank, or breaks a link between ranks, counts as such a loss, even if the
+worker stays in the cluster.
+
+`client.map_together(function, range(4), workers=[...])` starts ranks of your own. They are never
+repeated. If they failed before any had begun, as when an input raised, a `retry` of them all starts them.
+Ranks that have not begun wait 30 s for a worker that they name and that is absent, and then fail.
+
+Optuna's `DaskStorage` survives a scheduler restart or a takeover, depending on what it was given:
+
+| Storage | Behaviour |
+|---|---|
+| None | Studies are in the state folder. They count towards their user's quota until `slackwater shared --clear` removes them |
+| A database URL | It is opened on the scheduler's machine. A restart while a study is being created or deleted, or an enqueued trial added or taken, raises `ClusterError` unless the database shows how the call ended |
+| A storage object | It is not saved, so after a restart its calls raise `DataLost` |

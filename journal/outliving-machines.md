@@ -140,6 +140,29 @@ Tasks also run on nearly full workers, and are refused only once their results a
 second copies off workers past 60 to 80% of their own capacity, ended one of nine runs. That is the reverted commit "Try keeping second
 copies and refused tasks off the fullest workers". With random lives of 20 to 120 s, the same night ends in 53 to 83 s without it.
 
+## A job that stands still
+
+That night was traced again. The guess had been that the second exchange opens too late, but it did open, and its outputs then lacked
+the next lost blocks. A loss takes 0.8 s to suspect, and nine blocks of each shuffle are then made in turn. A task that is refused for
+want of room also tours the oldest and fullest workers, at a second each, while the newest is a third full.
+
+| Try; none ended within 90 s | Seeds | Runs again, for each task | Paused worker-seconds |
+|---|---|---|---|
+| As it was | 1 | 1.4 | 78 |
+| A refused task goes only to the roomiest | 4 | 1.0 to 1.7 | 42 to 58 |
+| And no task is sent to a worker that it would take past 90% | 4 | 1.3 to 1.4 | 13 to 25 |
+| Second copies only up to 60% or 70%, with and without those | 8 | 1.8 to 2.0 | 42 to 78 |
+
+The second try ends the touring, but leaves only two or three workers to make everything. These were patches to a simulated run, and
+were not committed.
+
+So the job now fails, through `Setbacks`. That takes 20 losses from a crowded cluster with only redone work between them, and no new task
+finished for ten minutes, or for as long as the job had run if that is longer. It never happens while one of its tasks runs for the first time.
+The limits are long because luck does help: the night finished one more task after 36 s of standing still, and another after 84. It
+ends with `ClusterFull` after 767 s.
+
+This showed that a simulated night whose job failed was counted as one that had ended. It now raises.
+
 ## Disks that slow down late
 
 The guess was that small reads were not timed. They are now, with each range counted as at least 64 KiB. But the failing night's disks
@@ -180,3 +203,26 @@ and the last release 92 and 95. The scheduler was restarted, not replaced by a s
   on 72 workers, with a loss every 2 s, took 59 s with them and 33 without, against 17 with no loss. At half the size both took 21.
 - Past 64 workers, second copies are spread over all of them, so a reader may need more links after a loss.
 - A restarted scheduler forgets the losses.
+
+## The rules in detail
+
+### Second copies
+
+From the second loss within an hour, each block is copied to another machine as it is made, if the
+losses to be expected would cost more than the copies. A holder that is silent for a fifth of
+`worker_timeout` (0.8 s) is then read around, and its blocks are copied again from their other
+holders. The `safeguard` [policy](../docs/reference/memory.md#policies) makes these copies. After that second loss, blocks
+that only it has are made again at once, unless their tasks have side effects, or would take the cluster longer than
+`worker_timeout`. Runs that have not been sent are called off if it is heard again. Nothing is made
+early while more silent workers are heard again than lost, as on overloaded machines. A scheduler
+restart forgets the losses.
+
+| The cluster's memory and disks are | Second copies |
+|---|---|
+| Under 65% full | Are kept of all needed blocks |
+| 65 to 78% full | Are kept, but not of blocks from which a later shuffle's are being made |
+| Fuller | Are dropped |
+
+A block that has no room for one goes to [the store](../docs/guides/store.md) instead, if there is one. So do the
+blocks of workers that stop with no other to take them. With
+no store, shuffles in a row need about four times the room of one to outlast constant losses.

@@ -79,3 +79,31 @@ importing in 16 slots and their base at once took 7 s.
 - **Packing blocks.** Sections are read where they lie. They are two thirds of what `sessions` still writes.
 - **Importing a client's libraries on workers when it connects.** Imports are 3.6 s of `join`, one of them
   the client's. But a plugin that comes later may install another version, or set what is read at import.
+
+## The rules in detail
+
+### Compression and the spill folder
+
+A result of 256 KiB or more that must be spilled is first compressed, or *packed*, if a sample
+shrinks by a fifth and that saves more disk time than it costs CPU time. The worker measures both,
+so there is no setting. Results and shuffled data that travel directly between machines are
+compressed by the same rule.
+
+Integers, times, smooth floats and floats with up to 6 decimal places are narrowed to the bits that
+they need. Text uses LZ4, which pays only with a slow disk or network. Noisy floats are left as they
+are, and so are a shuffle's blocks in memory and on disk.
+
+A compressed result stays in memory, under `RESULTS`, until few others are left to compress. It
+counts as spilled from the start, and takes its full size of `spill_limit`. A worker that stops
+writes it out, but one that is killed loses it. A task that reads one straight from disk needs room
+in the spill folder for an uncompressed copy, beyond `spill_limit`.
+
+A worker that starts with the same `--spill-dir` offers the scheduler what is there. Results that
+are still needed and current are used, after a checksum, and the rest are freed. If a smaller cap
+has no room to list them all, the log says so, and the others stay in the file for a later start. The files are removed
+only on an exit that leaves nothing in them.
+
+Workers may share a folder. Each takes the file that has its name, or else any that is free. If a
+worker of the same name still has that file, the new one waits for it to exit if it has had SIGTERM,
+and otherwise for 20 s. It also waits for any worker that has had SIGTERM before it creates a new
+file.

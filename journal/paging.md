@@ -107,9 +107,72 @@ a disk of about 1 GiB/s, which alone takes longer than that.
 Tasks that fit showed no change beyond the noise: in three alternate runs of `benchmarks.worker_cost ones`, a task
 cost its process 208, 262 and 183 µs before, and 208, 241 and 308 after.
 
+## The bytes that move
+
+A function that reads 67 Parquet files, joins them and multiplies columns (`benchmarks.oversize`, four times a cap
+of 512 MiB) took 14 times as long paged. We put that down to the disk and the task taking turns. That was wrong:
+`/proc/PID/io` showed ten times the traffic that the work needs, and it grew with the square of the size.
+
+**The roofline.** The task must write the files' rows (2.1 GB), their concatenation (1.3) and seven products (up to 0.9), and read
+back 1.3 and 1.9: about 7.5 GB. `dd` with direct I/O wrote 460 to 630 MB/s here and read 630 to 810. Four readers at once got 480
+in all, so a deeper queue gains nothing. The disk alone so takes about 12 s, which is four times the 2.9 s of the work.
+
+| Each change in turn, one run at a load of 50 | GB read | GB written | Seconds |
+|---|---|---|---|
+| Before | 24.4 | 20.2 | 78 |
+| Large blocks get maps of their own | 7.2 | 6.7 | 23 |
+| A small heap stays in memory | 5.7 | 5.5 | 33, while the disk was busier |
+
+- **The heap mixed the living and the dead.** A freed block was written out, and read back to be overwritten. Small objects
+  settled in the gaps, and malloc's walk of its lists then moved 2 MiB each way for each. So a paged process lowers
+  its threshold for maps to 1/1,024 of the cap. What it frees is then a hole in the file.
+- **"Drop everything" dropped the interpreter,** whose objects came straight back, and were dirtied by their reference counts. The
+  heap now stays while it takes under half of the window, but for every eighth turn.
+- **An input that the task had copied still counted as wanted.** With 157 MiB of those, a window was 191 MiB in place of 328.
+
+Overlap was not built. At best it hides the computing, which is 2.9 s of about 20. The kernel's read-ahead is sized by the
+device, and would need the cap's bound proved again. A thread of ours can't see how far the task has read.
+
 ## What is left
 
 - Writing out and computing do not overlap, and nor do reading and computing.
+- A task whose memory in use is a little over its window moves all of it at each turn.
+- A stored input is read whole into the task's memory, and so written out again, though one column may be wanted. That takes
+  7 to 10 s a GiB on a busy machine, in each task. It is [an open bug](bugs/stored-partition-is-paged-by-every-task.md).
+  Mapping the spill file would leave only the checksum's pass, but the gate would have to count its pages.
 - A walk down columns waits for one fault in each span of each row, and a task's children get no spans.
 - A single block that is larger than the machine's memory is refused by the kernel's overcommit rule.
 - Only Linux 7.3 was tried, on ext4 and on an overlay over it. No test has a real GPU.
+
+## The rules in detail
+
+### Windows and failures
+
+The task gets a *window*: 15/16 of what the worker has for tasks, less what others are using. Paged
+tasks on one worker share that equally. Whenever the window is full, the task's threads are held
+still, what they have changed is written out, and all of it is dropped, but for a small heap. The kernel then reads back
+what is used, 2 MiB at a time. While most of that is wasted, as in a walk down an array's columns, it
+reads single pages, and a thread adds as many of their neighbours as there is room for.
+
+| Also | What happens |
+|---|---|
+| Inputs that take over 7/8 of the worker's room together | They go to the disk one by one, from other workers or the [store](../docs/guides/store.md), and the task reads them from there |
+| Tasks that can't start again, and hold memory that each other needs | One is paged, with what the others leave. So is a parent that waits for its children |
+| A paged process forks | Both read the same file. Each writes what it then changes to a new one |
+| The task ends | Its process is replaced, unless it keeps a result or a plugin that must stay |
+
+| A paged task fails if | Which is noticed |
+|---|---|
+| It looks up random places in far more than its window, and computes for under 15 µs for each | After 20 s of that with the worker to itself, and once that is half of its time |
+| It sweeps its memory 20 times, and computes for under 30 µs a MiB, so that it can't be using most of it | The same |
+| It sweeps its memory 100 times, and computes for under a twentieth of that time | The same |
+| It sweeps its memory 20 times in 64 or more streams, and computes for under a seventh of that time | After 100 s, and once that is half of its time |
+| The disk has less free space than the cap, or `spill_limit` is reached | Within a window |
+| It passes 32 times the cap, and there is no `spill_limit` | The same. So a task that never stops growing can't fill the disk |
+| What can't be paged is too much: shared memory, files in memory, and programs without the hook | Within 2 s |
+| It has mapped a device or a ring of the kernel's, as for a GPU, RDMA or `io_uring` | At once. Those could write to pages that have been moved |
+
+Each running thread of a paged task is interrupted every millisecond, and leaves 10 MiB of the window free for
+what it can take meanwhile, up to half of the window in all. Holding a thread still cuts short a C
+library's `sleep` or `poll`, as any signal does. Python's own waits are not affected. Set-up is never
+paged. A kernel that has no huge pages for files reads back only single pages, which is far slower.

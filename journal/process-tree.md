@@ -141,3 +141,68 @@ the loader could not become a holder and was replaced. A holder is now kept for 
 it. The test that never saw values freed failed whenever an earlier one had: the traceback kept its
 future, and the old rule freed a holder only when the values that it had inherited were released
 too. The new code passed beside four busy loops and beside seven.
+
+## The rules in detail
+
+### Why a task starts again
+
+A worker kills a task and starts it again for these causes, unless the task is `once`. The limits
+are for each worker.
+
+| Cause | At most | Then it fails with |
+|---|---|---|
+| Several tasks wait for memory, and it is the youngest. Or it waits for other tasks or a lock, and its memory keeps them from running for 3 s | 10 times | `ClusterFull`, if no other worker has room |
+| Another worker could [give it more](../docs/reference/memory.md#a-task-that-does-not-fit) | 3 times | It is paged instead |
+| It fits only without what earlier tasks left in its process | Twice | The same |
+| It fits only if a [shared input](../docs/guides/shared-data.md) is unloaded | Twice | The same |
+| It fits only without the shared libraries | Once | The same |
+| It fits only if its inputs are read straight from disk | Once | The same |
+| It fills memory inside one system call, which can't be paused. It is then given all the memory there is | Once | `TaskMemoryError` |
+| Its worker's memory and spill disk are both full. It moves to another | Until `full_timeout` | `ClusterFull` |
+| Its process dies, as by a segmentation fault or `os._exit` | Twice | `KilledWorker` |
+| Its process is killed before it could begin | 100 times | The same |
+| Its worker's [lease](../docs/reference/promises.md#leases) expires | 10 times | The same |
+| It waits for a spill disk that hangs | 10 times | The same |
+| It is a reader that [lent its slot](waiting-for-storage.md), and no reader gets one back for 5 s | Once, since it then keeps its slot | |
+
+A lack of memory never restarts a task that has had [side effects](../docs/reference/promises.md#how-side-effects-are-detected).
+Other tasks give way to it, and it waits for those that can't. If there is still no room, it is
+[paged](../docs/reference/memory.md#paging). Dask's writers, and tasks that are `repeatable` or have `retries`, do restart.
+
+### Reuse of processes
+
+- **Caches** stay until the memory is needed and no result can be spilled. The process is then
+  replaced. One that holds over a quarter of the memory is also replaced for a client's first call
+  of a function.
+- **A process that leaks** is replaced between tasks, before anything is spilled. So is one with its
+  own copy of libraries that the worker has since come to share.
+- **Freed heap** is kept for the next task. It is given back when the worker needs it, or after 10 s
+  without a task.
+- **A decimal context, working folder, `numpy.seterr`, pandas option or Dask setting** that a task
+  leaves gives its client processes of its own. Another client's task fails if it must run there, to
+  take a result that can't be pickled. Clients with equal uploads and variables share all else that
+  their tasks leave in a process, as on Dask.
+- **Large libraries are imported once** for each worker, when that saves memory or time, and new task
+  processes are then forked from that copy. So a task is too late to set a variable that one of them
+  reads on import. They are NumPy, pandas, Arrow, Dask's collections, SciPy, scikit-learn, torch,
+  xarray, Zarr, XGBoost, LightGBM, s3fs, boto3 and requests. An idle worker with no set-up begins on
+  them as soon as a connected client builds a dataframe or an array, or imports their libraries, and
+  replaces the processes that lack them and have cached little. If a plugin or `client.run` then comes
+  before any task, it starts over, so that these still come first.
+
+An idle process that is replaced, or whose worker stops, ends as Python does. After its plugins'
+teardowns, it waits for threads that are not daemons, runs the exit handlers that it registered
+itself, and closes its files. Threads and handlers each get 10 s, and the worker's log says if that
+was too little. A process loses its buffers if it crashes, is killed with its running task, or finds
+no memory to end in. [Some of its handlers' removals are left out](../docs/reference/what-a-task-may-rely-on.md#exit-handlers).
+
+A `LocalCluster` gives its tasks these settings, as they are when it is made: `dask.config`, the options
+of pandas and xarray, NumPy's print options and `decimal.DefaultContext`. If an option of those three
+libraries was set then and changes later, as when its `with` block ends, later tasks get the new value.
+NumPy's are each thread's own, and follow the thread that made the cluster for as long as that lives.
+[Nothing else that the script did](../docs/reference/what-a-task-may-rely-on.md#the-scripts-own-settings) reaches them.
+
+Task processes have one BLAS thread, unless the worker was started with `OMP_NUM_THREADS`,
+`OPENBLAS_NUM_THREADS` or `MKL_NUM_THREADS`. Results are identical to a single machine's only if
+that uses as many. `ORT_DISABLE_TELEMETRY` also defaults to 1, since ONNX Runtime's telemetry keeps
+a process from being forked.

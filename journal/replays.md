@@ -110,3 +110,33 @@ All of these need a result that was not saved.
 - The gate can't see other dynamically linked programs that make their own system calls.
 - An SQLite writer that is stopped may leave an empty `-journal`, which SQLite ignores.
 - A listing of a real folder, `dlopen` and static programs don't see stand-ins. The task then fails, or its value differs.
+
+## The rules in detail
+
+### Second runs
+
+| A second run that | Then |
+|---|---|
+| Starts a static program, or one in Go | That can write only to `local_directory` and `/dev`. The run is killed before Linux 6.2, or if it is no replay |
+| Starts any program, or sends a request that may change something | **That is repeated,** since a query looks like an insert. You get a warning, for the first ten tasks of a group |
+| Returns another value | It [may fail with `ResultDiverged`](../docs/reference/promises.md#when-a-recomputed-result-differs). After a side effect other than a program or a request, it always does |
+
+Lock files, `local_directory`, `__pycache__`, `~/.cache` and `/dev/shm` are written as usual. If the
+first run left no files, a second run's new files are real too. So are its appends, if the first was
+seen to make none. An older file's mode, owner and times stay as they are.
+
+A replay's stand-ins are not seen by other tasks, even its own children, nor by `dlopen`, such a
+program or a listing of an older folder. It can't read back an object that it uploads. It fails with
+`DataLost` if it raises, or if its result or an input [can't be pickled](../docs/reference/dask-compatibility.md#results-that-cant-be-pickled).
+
+So that no server is left half way through a change:
+
+- A second run goes on to its end, even if its client closes. It is stopped only if it is cancelled,
+  if nobody has wanted it for an hour, or if nobody wants it and it waits on a `Queue`, an `Event`
+  or a lock.
+- If the original turns up meanwhile, it is used once that run has finished, and no further run
+  begins for its sake.
+
+A task that a [restored backup](../docs/guides/backups.md) has as unfinished may never have run. So it may
+make new files, and use variables, events, queues and datasets. It is killed before it changes an
+older file, object or table, until you `retry` it. It may add to the end of an older file.

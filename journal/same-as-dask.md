@@ -104,3 +104,64 @@ the copy is made at once, in Dask's order of axes, and goes to a temporary file 
 Column fusion, the client's joining of parts and the skipped culling of delayed values only move
 Dask's own tasks. In 200 seeded jobs, the only differences were in the last bit of 6 sums, over
 blocks that are views with gaps on one machine. Storing a block closes its gaps, on every cluster.
+
+## The rules in detail
+
+### Smaller differences
+
+| | dask.distributed | Slackwater |
+|---|---|---|
+| A returned generator | Stays on its worker | Stays in its process. Return a list if the client fetches it, or if one task takes two generators. A bag's partitions become lists, and later changes to their items are replayed. One whose items read from its own source, as batches by `islice` do, stays in its process |
+| Keys | One namespace for the cluster | Futures with equal keys are shared only within a client. Each `compute` runs its graph afresh, and each `persist` gives new keys. A partition that `persist` passes on unchanged is shared, and cancelling the new collection only releases it |
+| `cancel` | Lets a running task finish | [Kills it](../docs/reference/promises.md#stopping-a-task), and stops the tasks of its graph that nothing else needs, including those that it submitted. Cancelling your own published result cancels it for everyone |
+| `restart` | Restarts every worker | Stops this client's work and frees its results, except what is published or another client needs. Workers and plugins carry on |
+| A `Client` shown in a notebook | Links to the dashboard | Has no link, since that contains a key. Use `client.dashboard_link` |
+| `.compute()` | A worker concatenates the parts | Your process does, so the result need not fit on a worker. A dataframe briefly takes twice its size only if its partitions are under 4 MiB or differ in their types. `client.compute` uses a worker |
+| `.compute()` with an asynchronous client | Raises | Blocks |
+| `to_hdf5` | Raises | The cluster computes the arrays, and your process writes them a chunk at a time. Tasks can take only h5py objects that are open read-only, so `store` refuses one |
+| `to_netcdf` to bytes or an open file, or with `engine="scipy"` | Raises | Your process holds all the data and writes the file. `compute=False` is refused |
+| `da.from_array` of a memory map | Copies it into memory | From 64 MiB, copies it into Dask's `temporary-directory`, and sends it block by block |
+| `SerializableLock`, as in `da.store` | Locks one process | Locks the whole cluster. Writes to parts of one Zarr chunk also take turns. A library's own lock, such as xarray's for HDF5, and that of `from_array(lock=True)` still lock one process |
+| `dask.compute(array, delayed, array)` | Returns these in the wrong order | Creating a `Client` fixes that for the whole process |
+| Building `delayed` graphs | A call takes longer as the graph grows | It does not, since a default client sets Dask's `delayed_optimize`, unless you have |
+
+As on Dask, an array that is passed to a delayed call is computed separately from its other uses.
+`persist` it to compute it once.
+
+After `set_index` or `sort_values`, rows with equal keys come in the order that Dask gives on one
+machine. Dask derives that order from a hash of the frame's history. To get that hash, a persisted
+frame is read once more when it is first sorted, persisted again, or converted by `.values`,
+`to_dask_array` or `to_bag`. Those three wait for it.
+
+These are accepted and ignored:
+
+- Arguments that only tune dask.distributed: `direct`, `fifo_timeout`,
+  `branching_factor`, `connection_limit` and `heartbeat_interval`.
+- Those that Dask passes to every scheduler: `num_workers`, `chunksize`, `optimize_graph`, `fuse`,
+  `traverse` and `flush`. Any other unknown keyword of `.compute()` gets a warning.
+- Annotations that the first table does not list. One that looks like a misspelling gets a warning.
+
+A task's own exception is raised as it is, with its remote traceback. Its large attributes are
+shortened if they exceed 8 MiB compressed, or if the worker has no room for them. Cancelled work
+raises `concurrent.futures.CancelledError`, and a task that has [changed a script's
+class](../docs/reference/dask-compatibility.md#classes-that-a-script-defines) may raise `ClassChanged`, a `RuntimeError`.
+The rest are subclasses of `slackwater.ClusterError`:
+
+### Dask's own tests
+
+The array, bag, delayed and dataframe tests in Dask 2027.1's wheel were run on a cluster of two
+workers, including inside `assert_eq`, and with `"tasks"` in place of the `"disk"` shuffle. Tests
+that are marked slow or need the network, a GPU or pytest-mock were left out. 11,734 passed, 747
+were skipped or are expected to fail, and 44 failed:
+
+- 11 store into one process's memory.
+- 7 have graphs that can't be pickled.
+- 26 test other things, such as counters, identity, logs, a weak reference or a particular kind of
+  shuffle.
+
+Run in the same way, 42 of those fail on `dask.distributed` too. One of the other two sends a weak
+reference, and one asks for the `"disk"` shuffle.
+
+Of the tests of dataframe expressions, in `dask_expr`, another 4,480 passed, 16 were skipped or are
+expected to fail, and 7 failed: 5 count a particular kind of shuffle, one counts a graph's tasks, and
+one reads a list that its tasks add to.

@@ -47,3 +47,16 @@ After each loop both workers were killed, and the answer was right.
 | 4,000 rounds with arguments inside the tasks | 122 MiB | 20 MiB |
 | `x = (x + array).persist()`, 120 rounds of 4 partitions | 240 MiB | 11 MiB |
 | `scatter` each round, keeping every loss, with the scheduler killed twice | 300 MiB | 16 MiB |
+
+## The rules in detail
+
+### Lineage
+
+In a loop, the lineage would grow without end. So when it passes 8 MiB, and twice the size of the
+futures' results that came from it, the scheduler copies those results into the state folder. Only
+then does it forget the lineage. It does the same after 32 rounds and 20,000 tasks. Results of over
+1 GiB need that many tasks for each GiB, and must fit in a quarter of the state folder's room.
+
+A value may contain futures. Whoever pickled it tells the scheduler, which keeps their results and
+records for as long as the value's own. A second run would make other futures, so a user's result of
+up to 16 MiB that contains any is saved in the state folder too.

@@ -75,3 +75,21 @@ to finish. Both were written for a file that is half rewritten, and we expected 
 repeats what it sends. One that empties and refills a table through `psql` or a bare driver is half way in just the same
 sense. Without them a taker could read that table, or it would stay half empty. So they stay, as does `withheld`, for an
 original that a differing send contradicts. Only the failure for a file that was cut short has gone.
+
+## The rules in detail
+
+### Room
+
+The result of a task with side effects is copied to the scheduler's state folder, which takes about
+a thousand a second. If its worker's link breaks meanwhile, it is awaited for `worker_timeout`. It
+stays there until nothing that came of the task is held.
+
+| Size | Room | Past that |
+|---|---|---|
+| Up to 1 KiB | Always | |
+| Up to 256 KiB | 256 MiB for each user, or a quarter of their state quota. Each counts for at least 4 KiB | If it is lost, it fails with `KilledWorker` until you `retry` it, unless it is from one of Dask's writers |
+| Larger | `saved_per_user` (256 MiB) and `saved_total` (4 GiB), while the user has under a quarter of their state quota and of the disk's free space | If it is lost, its task has a second run |
+
+Tasks that take a larger one wait until it is saved. None of a group of similar tasks is saved if
+they can't all fit, unless they are `once` or Dask's writers. So readers that write a log or start a
+program cost nothing, and leave the room to others.

@@ -117,3 +117,25 @@ takes 10 ms and 9, against a pickle's 49.
 
 Hashing each member of a set apart was slower than before (196 and 745 ms), so sets of text or of integers are sorted. Trying the
 native walk at every small container would be quadratic where many of them hold one table, so only roots and large ones are tried.
+
+## The rules in detail
+
+### Changes to a class
+
+With `__task_local__ = True`, a class's instances come back without the task's changes to the class, and each later task starts
+from the class as your script has it. Subclasses inherit this.
+
+| Limit | What to do |
+|---|---|
+| Use alone may change an object, and that counts: a `defaultdict`, a memoized function, a random generator that a method draws from without seeding it, or a library's object that fills a cache, other than a cached property | Use `__task_local__` |
+| To notice your edits, each call on a future that may contain the class hashes the class's data, and sends all of it after an edit. Each task that loads the class hashes it too. That is quick for a frame or an array, but slow for large lists, dicts and other objects | Keep those in the instance, or use one `map` |
+
+The following also happen with plain `pickle` or `cloudpickle`, and so on Dask when a value moves.
+
+- A copy is a new object, so `id` and `is` tell it from the original. For a sentinel, use an `Enum`,
+  or an `object()` that the client made: those keep their identity here.
+- A set of your own objects is rebuilt, so it may iterate in another order. Sort it if that matters.
+- An object that hashes by its fields fails to load, with `AttributeError`, if it contains a set or
+  a dict that has the object itself as a key. Use a list.
+- A script's class fails to load, with `TypeError`, if its base's `__init_subclass__` requires a
+  keyword. Give the keyword a default, or put the class in an uploaded module.

@@ -29,3 +29,15 @@ task ends, `mkdir` and `rmdir`, static programs, and anything under `/dev` or a 
 The same wrappers fence a second run whose later tasks have written: it is killed before it removes or
 renames a file that is older than itself. An error in its place would run its `finally` blocks, and
 `rmtree(ignore_errors=True)` would hide it.
+
+## The rules in detail
+
+### What is seen
+
+A task is marked if it is seen to change and close a file, set its mode or time, or remove, rename or link to it. Files that it creates and
+  removes itself don't count, nor do lock files, or those in `local_directory`, `/dev`,
+  `__pycache__` or `~/.cache`;
+
+Detection is not complete. It misses other database drivers that are used directly. A write to a file
+that stays open, such as a log, does not count, but a [second run's](../docs/reference/promises.md#second-runs) appends are then
+left out. A temporary file counts until it is removed, unless it is in `local_directory`.

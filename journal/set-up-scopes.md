@@ -45,6 +45,11 @@ So `register_plugin` logs how to get them back. Other costs:
 - If the parent dies, a fork of the template can't take its place: it would lack the threads, and hold rows that may have
   been saved since. So the worker's set-up starts afresh, as under Dask's nanny.
 
+Running a second task or a call on another thread there, as Dask does, was weighed and not built. The gate's page, the mark
+of effects, the map of inputs, the console and the clean-up after a task all belong to one task at a time. A call's log
+handlers would go as the task beside it ended, and a child's writes would mark its parent. So a call that has waited for
+30 s raises, which also fails one that was only behind a long task.
+
 This deleted the search for names and draws, the teardown of copies, the spool's special case, removals that were put off,
 and the tracing of which servers a teardown talks to. The digest of `task/plugins/rows.py` now only decides whether a lost
 teardown raises or warns, and whether a teardown under `scope = "process"` claims its files.
@@ -225,3 +230,125 @@ fail if it is evicted. A line that can't begin again makes an operator's later c
 first call was seen to keep to its process. The mark of effects alone would not do, as it misses a
 database driver's `INSERT`: so any `connect`, or a connection left open, rules a call out. So does its
 size, or a table would be held once for each user.
+
+## The rules in detail
+
+### Scopes
+
+The parent runs `setup`, and at the end `teardown`. The plugin's `scope`, or a preload's `dask_scope`,
+says where tasks run. So does the attribute `scope` of a function given to `register_worker_callbacks`.
+The first row that applies decides.
+
+| The plugin | Tasks run in | Slots used |
+|---|---|---|
+| Has `scope = "process"` | Forks, which each run both methods too | All |
+| Starts native threads that can't be forked (polars, JAX, Go) | The parent | One |
+| Has `scope = "worker"` | Forks, which inherit it. No teardown sees what tasks did to it | All |
+| Has a teardown, a `__del__` or an exit handler, or leaves a working thread, or a connection and under 100 MiB | The parent | One |
+| Any other | Forks, which inherit it | All |
+
+### Tasks in the parent
+
+| While a plugin is tied | Result |
+|---|---|
+| `client.run`, registering or unregistering | It waits for the running task, and raises `LimitExceeded` after 30 s |
+| A task waits for its children, or for a lock, a queue or an event | After a few seconds, queued tasks go to other workers. If none runs them within `full_timeout`, they fail with `ClusterFull` |
+| Tasks must run at once, as a gang's ranks do | Each needs a worker of its own |
+| Tasks take a large [shared input](../docs/guides/shared-data.md) | Each loads it |
+| A task changes a setting, such as an option of pandas | Other clients' tasks see that |
+| A task crashes or outgrows the cap, or is cancelled and then waits or runs on for 60 s | The parent ends, as a Dask worker would. All plugins are set up afresh, and what `client.run` did is lost |
+| A [script](../docs/guides/submitting.md) or a replay runs | It has a copy, as of the latest setup. If the plugin has a thread, a replay fails |
+| It is an operator's, and a user has setup of their own | That user's tasks fail |
+
+### A setup in each process
+
+Under `scope = "process"`, a task process gives both methods a worker whose `name`, `id` and `address` have a random suffix,
+though they compare equal to the real ones. Its `local_directory` is the process's own, with links to
+uploaded files and to what inherited setup left. Tasks see the worker's real name and folder.
+
+If a repeated plugin holds over 100 MiB, and a copy for each slot and the parent would fill half of the
+cap, the parent tears its own down at once. `client.run` and later plugins then don't see it.
+
+A task process runs its `setup` on top of the parent's:
+
+- It replaces the first run's logging handlers, environment variables, patches of functions, and
+  additions to your modules' lists. If later setup has wrapped such a patch, tasks fail. Any other
+  change that must not be made twice needs `scope = "worker"`.
+- If it would empty a file that is open or has older data, it gets `FileExistsError`.
+- Attributes that later setup assigned to the plugin or the worker stay. If that changed a small dict,
+  list or set of theirs in place, tasks fail. Any other change in place is not seen.
+- It reads its files and servers afresh, so it may find later data than the parent did.
+- The coroutines of an `async` setup keep running in a thread until the teardown.
+
+### Teardown
+
+Each teardown gets 30 s, and `cluster.close()` waits for them. Unregistering or replacing the plugin
+waits too, except for processes that are running a task or keeping a result.
+
+Under `scope = "process"`, teardowns must append their rows, or save them under `worker.name` or a
+random name. Once tasks have changed the plugin, one that would replace or delete another's file, even
+by a program, gets `FileExistsError`. So it does for an object, through fsspec, boto3, Arrow or an HTTP
+`PUT`. A log can't be told from rows, so it needs a name of its own too. What teardowns send to any
+other server is not checked.
+
+Nothing can save the rows of a process that is killed, whether by a crash, for memory, to stop its
+task, or with its worker. A worker that stops while its scheduler is away counts as killed. Then, or
+if a teardown raises, `unregister_worker_plugin` raises `TeardownError`, and `status` counts it.
+`client.close()` and `cluster.close()` raise it too if tasks have changed the plugin, and otherwise warn.
+
+A plugin counts as changed if its attributes, your own modules' globals or a logging handler have,
+apart from files and pools of connections. So it does if those hold a native object, or over 2,000
+objects.
+
+### Whose tasks it reaches
+
+Preloads, and an operator's setup, reach everyone's tasks in that [environment](../docs/guides/packages.md#versions).
+The setup of a user with their own token reaches only that user's tasks, environment variables
+included. It comes on top of everyone's, and ends when the user is revoked. Each user may have a
+plugin of the same name, and `status` lists them all. An operator may unregister any, with `owner=`
+if the name is ambiguous.
+
+A worker sets a user's plugins up when one of their tasks arrives, and again after an operator's
+setup. It tears them down when it needs the memory, after 10 minutes unused, or beyond 8 idle users.
+A tied plugin, or what `client.run` left, goes only when nothing else frees enough, or beyond 64 users.
+
+Setup never discards a result, or a large value that another user has loaded. So the following tasks
+stay in older processes. Those run a later plugin's `setup` for themselves, where it may delete no
+file, object or row unless it has a scope. `client.run` passes on only its environment variables, and
+warns its caller:
+
+- Tasks that take an unpicklable result. A later plugin that is tied or has the worker scope can't
+  reach them, so its owner's tasks there fail. So does a task that would meet another user's setup there.
+- Other users' tasks on a large [shared input](../docs/guides/shared-data.md) that is already loaded.
+- The tasks of users who have setup of their own, if an operator's call writes a file, starts a
+  program, holds over 100 MiB or could reach a server. Any other call is simply repeated for each
+  such user, after their setup. Their own environment variables still win.
+
+### What tasks inherit
+
+All of a worker's tasks share `get_worker().local_directory`. An uploaded file is a symbolic
+link there, to the task's own version, so give other programs its `os.path.realpath`.
+
+| If setup ran only in the parent, and left | Then in a fork |
+|---|---|
+| A Python thread | It is absent. It keeps running in the parent |
+| An asynchronous fsspec file system, such as s3fs | It works, with a session of its own |
+| A connection, or a pipe to a program | It is closed, except after `client.run` on a worker with one slot. The pools of boto3, Arrow and SQLAlchemy reconnect |
+| A file that is open to read or append, or a SQLite database | It works, with its own position. Python's and C's files are flushed after each task |
+| A Python file that is open only to write | Writes follow those of other processes. `seek` and `tell` raise |
+| A Python file that is open to read and write, with a `flock` | Tasks share the lock. Reading and writing raise |
+| Any other file that is open to write: `w+`, compressed, a library's, or one given to a native writer such as Parquet's | It has its own position, and writing raises. What a library other than h5py keeps in its own buffer never reaches the file |
+| A `threading.Lock` or `RLock` in the worker, the plugin, or a module or object of your own | One task of the worker holds it at a time, even if each process repeats the setup. See [Locks](../docs/reference/what-a-task-may-rely-on.md#locks) |
+| An `itertools.count` in such a place | No two of the worker's processes draw the same number. Any other counter, and any random name, is copied to each process, so add `os.getpid()` to names that you make from those |
+| Any other lock that one of its threads holds | Tasks wait for up to 5 s, and then find it free |
+| Native threads that can't be forked | Each task process repeats the call of `client.run`, and you are warned |
+
+### When setup fails
+
+| Failure | What happens |
+|---|---|
+| It does so on a later worker, or in a task process | Its owner's tasks there try it again, and fail with its error if that fails too. Other users' tasks run |
+| A copy for each slot would not fit | Fewer slots are used |
+| It hangs | Its owner's further setup waits, and tasks run without it. On a worker that joined later, tasks wait too. `unregister_worker_plugin` ends that |
+| A worker's disk refuses an uploaded file | Tasks wait for up to 30 s. Then that user's tasks there fail until it is stored, and others' run without it |
+| The processes that kept what `client.run` did have all ended | The caller's tasks fail on that worker, until `client.run` is called again |

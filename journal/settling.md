@@ -59,3 +59,18 @@ searches up to 256: 2,352 and 176, or 7%. Preferring the lane with the fewest mi
 - Tasks that are tied to partitions make every worker load every table, and again when it steals at the end. One client refetches 11% there too.
 - A user with under 48 tasks has no hot table, so its tasks stay on one worker while no other is idle. With Zipf work, such users got as little as 7% of the mean, once the mean was many workers.
 - A client with a hot table and over 8 tasks gets no urgent first turn while clients settle.
+
+## The rules in detail
+
+### Hot results
+
+A result is *hot* once 48 or more tasks want it, or more than 8 workers hold it. For one partition
+of a collection, it takes 16 uses for each other partition. Tasks are normally sent to their inputs,
+but a hot input is copied to its tasks. A task that has waited a second for one goes to an idle
+worker that has it.
+
+Workers prefer tasks whose hot inputs they already hold, so hot results that compete for memory
+settle on different workers. When several clients' hot results pass 60% of a worker's memory,
+clients settle on workers too, and their shares are then fair over seconds, not at each moment. If
+the results don't fit in the whole cluster, workers take turns with them, and spend about a
+twentieth of their time copying.

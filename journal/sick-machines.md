@@ -198,3 +198,40 @@ against 13 clean. See [that bug](bugs/healthy-machines-have-tasks-remade.md), an
 - On 1,000 real nodes at `6757c70`, one disk of 30 MiB/s took the night of 8 MiB parts from 41.8 s to
   70.4 and 120. In the shorter run the disk was found within 12 s, and 99.8% of the tasks were done by
   52 s. The rest of the time went on one or two tasks at a time. We did not find what they waited for.
+
+## The rules in detail
+
+### Broken and slow machines
+
+| Failure | What happens |
+|---|---|
+| Its network is congested | Any byte counts as a heartbeat. It counts as silent only after three round trips, up to 20 s, or after 20 s if its machine has lately lost packets and recovered. If its [lease](../docs/reference/promises.md#leases) expires meanwhile, its tasks start again, and its next leases are longer |
+| Nobody can read from it, though it reaches the scheduler | After 12 s, a needed result is recomputed elsewhere, and the worker is suspended. If the new result differs, tasks [wait for the original](../docs/reference/promises.md#when-a-recomputed-result-differs) |
+| It can't fetch from anyone, even the scheduler | After 12 s its tasks go elsewhere, and it is suspended |
+| Tasks fail on it that succeed elsewhere, as when it lacks a mount | A task with no `retries` fails. A retry goes to the machine where the task has failed least. Once 4 such tasks have succeeded elsewhere, or 64 have failed while similar ones succeed, the worker is suspended for that user. If that happens to two users, it is suspended for all. `status`, the log and the report name it |
+
+A worker whose tasks or network are several times slower than most passes on the tasks that others
+would finish sooner. A slow network is also left out of shuffles. The worker gets its share back
+when it recovers.
+
+A worker with a slow spill disk [pauses](../docs/reference/memory.md#spilling-and-pausing) until the disk catches up.
+If the disk is 4 times slower than most, it passes on the tasks that would outrun the disk. At 12
+times, it keeps only what fits in memory, and takes no task that it would have to make room for.
+
+In two cases, a result whose only copy is on a slow machine is recomputed elsewhere, if that is
+quicker than fetching it:
+
+| The machine | What is recomputed | If |
+|---|---|---|
+| Has a disk that is 16 times slower than most | A task's input that is on that disk | What its worker has there would take over 5 s to read, or the worker that waits for it has finished no task for 5 s |
+| Keeps a shuffle waiting, and either has such a disk, or has sent under a fifth of what most have for 60 s, or under a sixteenth for 20 s | The shuffle's blocks and, if its disk is slow, the needed results on that disk | They would take over 5 s to send |
+
+That happens once, and includes any of the result's inputs that are gone or are on the same machine.
+It never happens to a small result, or to a task with [side
+effects](../docs/reference/promises.md#how-side-effects-are-detected). The first copy is kept until the second
+exists. If the first is read back before the second run is sent, that run is called off.
+
+The second case ends within seconds of the wait. A disk is measured by its reads and writes, once
+they end or have taken 3 s. So a disk that has recovered counts as slow until they show otherwise,
+for at most 120 s. A worker that has not used the disk for 5 s counts as no faster than the best of
+the workers there that have.

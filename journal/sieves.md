@@ -50,3 +50,19 @@ night went from 18.6 s to 13.2 and 15.5.
 
 On a join whose rows all match, the first stage took 6.0 s with a sieve and 5.5 without, in one pair
 of runs on a busy machine.
+
+## The rules in detail
+
+### When a merge is sifted
+
+If a merge will drop the rows of its large side that match nothing, most of them are dropped before
+they are shuffled. The small side is read first, and a Bloom filter of its keys, called a *sieve*,
+is copied to the workers. It takes 11 bits a row. The result is the same. This needs:
+
+- pandas 3.1 or later, and a merge on columns of numbers, times or text;
+- a large side with at least 32 partitions, two for each of the cluster's slots, and four for each
+  of the small side's;
+- sides with no source in common, and a small one with at most a row for each 24 bytes of the cap.
+
+One partition for each slot, and at least 16, goes unsifted while the sieve is being made. So does
+any of which over three quarters would pass.

@@ -104,3 +104,22 @@ Only a group's own site now reads its blocks, so few workers need its directory.
 the floor is missed: 53.0 s is 1.66 times 32. What was really written and read takes the disks 44 s, since
 [writing ahead](fleet-night.md#a-join-of-40-tb) plans for four fifths of the room, and no block goes until its
 exchange's last output is made. A lost machine was not simulated at this size.
+
+## The rules in detail
+
+### Two hops
+
+A very wide shuffle takes two steps, so that its pieces don't become tiny. That starts at 320,000
+pieces (inputs times outputs) for each machine, or at more than 64 each of workers, inputs and
+outputs. Groups of inputs are then first combined into larger pieces:
+
+| Cluster | A group is combined on | A byte crosses the network | A lost worker or machine means recomputing |
+|---|---|---|---|
+| Up to 64 workers | One worker | Once | Its own inputs, as with one step |
+| More, on 8 to 64 machines | One machine | Once | That machine's inputs |
+| More, on fewer machines | Part of a machine | Once | The inputs of that part |
+| More than 64 machines | A 64th of them | Up to twice | A 64th of the inputs |
+
+A group's bytes also cross twice if its inputs are already spread out, and are written twice if it
+does not fit in memory where it is combined. Workers that join are used for the remaining tasks, and
+one that retires hands its blocks over.

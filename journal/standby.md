@@ -105,3 +105,39 @@ room, and the leader yields after 6 s to one that could take what it refused. Th
 frozen ext4. The standby must have twice the leader's room besides, or like disks would take turns.
 The fault harness then found that a standby which started again on a full disk exited, since SQLite
 could not make its log. It now waits for the disk.
+
+## The rules in detail
+
+### Who may lead
+
+etcd itself may have been restored from a backup. So a scheduler that has just started, or has not
+heard from etcd for 10 s, first asks every scheduler that could have gone on without it. It leads
+only when all have answered, and none has later work.
+
+A scheduler that has lost its folder, or a leader with an older copy, no longer knows which standbys
+had joined it. The others then ask the workers that have kept running. If there are none, they wait
+for `slackwater lead`, which applies to that one wait. If a scheduler with later work turns up
+afterwards, it exits and keeps that work.
+
+A new `cluster_name` gives up absent schedulers. The old name is then closed in etcd, so that they
+can't lead beside the rest, and it can't be used again. The default name never counts as a new one,
+since the flag may only have been forgotten. A folder that has had standbys also needs a new name to
+run without `--etcd`.
+
+Only the leader serves clients, workers and the dashboard. It tells connected workers and clients
+about its standbys, so they also find one that was added later. A standby refuses a folder that has
+another cluster's data.
+
+### Rarer failures
+
+| Failure | What happens |
+|---|---|
+| The leader's disk is stuck, failing or full | It hands over in about 8 s, and waiting calls go to the new leader. It also does so if it has no room for a change, and a standby has room for three times as much |
+| A standby's copy of a scattered value is damaged | It fetches the leader's: before it is in sync, or within seconds if it is running |
+| Every scheduler stops | No one leads until the last leader is back on a working disk, along with each standby that it was still writing to. An empty folder will do for one whose disk is lost, if a running worker or an operator confirms the rest |
+| A row in the leader's folder is damaged | When a standby next joins, the row is repaired from the leader's memory or from that standby. If the row's key is damaged too, the log says so, and no standby can catch up until you restore the folder |
+| A minority of etcd is lost | Acknowledgements pause for up to about 2.5 s, and `status` says so. If etcd ends the leader's lease early, it takes another, and standbys that still hear it leave it 2 s for that |
+| A majority of etcd is lost | Nothing is acknowledged, and after 7 s no one leads until etcd is back. Workers keep everything. After 10 s, it is as if every scheduler had stopped |
+| etcd is restored or emptied | The scheduler with the latest work leads, in whatever order they start |
+| etcd is out of space | Nothing is acknowledged until its alarm is cleared. The log and `status` name the alarm after 3 s, and calls fail with `ClusterFull` after 10 s more |
+| `--etcd` lists servers that are not one cluster | The scheduler uses those that are one cluster and most of the list, and `status` names the rest. If there are none, it exits and says why |

@@ -24,7 +24,7 @@ void" from one after which it should save what it has. A kill is what every stor
 
 The worker looks in `/proc` for a file that is open to write and has changed since the task began.
 That costs a running task nothing. The times only choose between two safe ends, so a wrong guess
-costs slot time, or leaves a file as a crash would. The table is in `docs/reference/failures.md`.
+costs slot time, or leaves a file as a crash would. The table is [below](#when-a-run-is-killed).
 
 A stopped run that waits for a lock or a queue is not spared for what its process keeps. It would
 take a value, and might then be killed with it.
@@ -44,3 +44,30 @@ take a value, and might then be killed with it.
 
 A killed run's locks and child tasks are released as after a crash, when its client's process is
 seen to have ended. So `Abandon`, the message by which a cancelled task called off its children, went too.
+
+## The rules in detail
+
+### A worker's signals
+
+| Signal | `worker` and `nodes` | `scheduler` and `up` |
+|---|---|---|
+| SIGTERM | Hands its results to other workers at once, and finishes its running tasks and scripts, however long they take. If there is no other worker, or no scheduler, it then waits up to 60 s, unless the state folder has all that it holds. If results are left, it writes them to its spill folder, for as long as the disk makes progress, and exits with status 3. A `drain_timeout` limits the whole wait instead. Tasks that are still running by then are killed, with a warning to their clients, and the status is 3. It also runs the tasks that stopping workers' tasks and scripts submit, if no staying worker could, except gangs | Exits. Other workers' tasks [keep running](../docs/reference/promises.md#leases) |
+| SIGUSR1 | The same, but its tasks have only 60 s or `drain_timeout`. It waits for no worker to join, and exits with status 0 if its `--spill-dir` took what was left and no task was killed. With no `--spill-dir`, results that are left are lost, and the status is 3. After SIGTERM, a replacement that waits for its spill file has the same effect, except on its tasks | Not used |
+
+### When a run is killed
+
+| The task | Is killed | Or, if it is in delicate work, within |
+|---|---|---|
+| Is merely no longer needed, as when another task of its job has raised | Never. It keeps its slot and resources, and can be cancelled. [Dask's writers](../docs/reference/promises.md#dasks-writers) count as cancelled | |
+| Has been replaced by a run elsewhere | At once | |
+| Is unknown to a scheduler that has just started or taken over, as when its failed job has been released | At once | |
+| Is cancelled, as by Ctrl-C in `compute`, or its client calls `restart` | At once | 5 s |
+| Has lost its client | At once | 60 s |
+| Has child processes, and gets SIGTERM, SIGINT or a SIGUSR1 that it has no handler for, as under Slurm | At once, and starts again as after a crash | |
+| Is on a worker that exits | At once | 2 s |
+
+Work is delicate if the task has a file half written, is a plugin's setup, or shares its process
+with a plugin that has a `teardown`. For a task that waits on a lock, a queue or an event, only a
+file counts. A cancelled task has 60 s if its process keeps an unpicklable result or a
+[tied plugin](../docs/guides/worker-setup.md#choose-a-scope), which would be lost with it. A [second run](../docs/reference/promises.md#second-runs), which may be half way through a change
+at a server, has an hour after its client is lost or restarts, unless you use `slackwater cancel`.

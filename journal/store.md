@@ -81,3 +81,61 @@ and eight lanes at 128 of 181. Forty new clients in a row left it at 66.
 
 The 1.5 GiB now drain in 24 s, against a floor of 14 for eight lanes. The server was Python on the same four
 busy cores; two runs beside other tests took 39 and 52 s.
+
+## The rules in detail
+
+### What goes there
+
+The key must write, read and delete under the URL: on S3, `s3:PutObject`, `s3:GetObject` and
+`s3:DeleteObject`. Without `s3:ListBucket`, an object that is refused while the store's other files are
+not counts as missing. To replace a key, change the file that holds it: it is read again whenever a
+request fails.
+
+| What | When |
+|---|---|
+| What a stopping or retiring worker holds | If no other worker is staying, or none has taken any of it for 2 s |
+| A worker's oldest results | Once its memory and disk together are 75% full, or 50% while tasks are waiting for room. This excludes the results of a user with a `--kept-quota`, copies that `replicate` asked for and, until the whole cluster is half full, a shuffle's blocks |
+| A shuffle's blocks | While [machines keep being lost](outliving-machines.md#second-copies), if the workers have no room for second copies |
+
+Scattered values and small results are in the state folder instead. Unpicklable results stay on
+workers.
+
+So a shuffle may be larger than the workers' memory and disks. Its blocks are fetched back whole if
+they all fit in 45% of those. Otherwise up to 64 workers read each one through once, to check it, and
+then serve its sections by range. That takes a request for each block and output, so use large
+partitions: with sections of 32 KiB, a shuffle through S3 is about ten times slower than on disks.
+
+A worker gives up its own copy only after it has read the store's copy back, the checksum is right,
+and the scheduler has recorded that. The state folder's copies are recorded and read back too before
+the last worker gives up its own; if that fails for 10 s, it stops as if there were no store. Workers read from the store when no worker has a result, and
+clients do so through the scheduler. `explain` names a result's object. `adapt` keeps no idle worker
+for a result that is in the store, unless `scatter` or `replicate` asked for that copy.
+
+Each worker uses the store through a helper process, which counts under `OVERHEAD` in `status`. That
+takes the library's memory, and 16 MiB for each request in flight. There is one request, and one
+more for each 512 MiB of the cap, up to 8. Results move in parts of 4 MiB, so a single one uses them
+all. If that comes to over half of the cap, the worker says
+so, writes nothing, and reads through the scheduler.
+
+### Failures and deletion
+
+| Failure | What happens |
+|---|---|
+| The scheduler is given another store, or none, while it has results in one | The same, unless the new store is a copy. Every object is then read, and counts as still to come until it has been. Workers write any that are missing, if they have them |
+| A standby is given such a store, or none | It exits, and says why, as soon as the leader has a result in its own |
+| It is slow | Whatever needs it waits. A request that makes no progress for 30 s counts as failed |
+| A request fails, as with 503 | It is tried again with back-off up to 8 times, until no request has succeeded for 2 s |
+| Writes still fail | Workers keep their copies, and each second resume with the parts that are missing. `status` and the `store_failing` metric say so. After 10 s, stopping workers and full disks are handled as if there were no store |
+| A shared folder's `slackwater-store-1` has gone | Reads and writes fail until it is mounted, or you create it again |
+| Only some workers can't use it | They read through the scheduler. After 10 s, other workers write their published results for them |
+| Reads fail | After 20 s the result is recomputed. If it can't be, or its task has side effects, the store is [waited for like a lost worker](../docs/reference/promises.md#when-a-recomputed-result-differs). The object is used again once it can be read |
+
+The scheduler records each object before it is written, and deletes it by name once its result is
+freed. It never deletes anything else, so your own files and other clusters can share the URL. If
+the worker that was writing an object is lost, the deletion is repeated at doubling intervals for a
+week, in case that worker was only frozen.
+
+A scheduler with the wrong state folder leaves all objects alone. With an old copy of the right
+folder, it deletes the objects that it knows only after `slackwater unclaimed --delete`, and never
+the others. So if you restore a backup or discard a state folder, you must remove the leftovers
+yourself. [Stored formats](../docs/reference/limits.md#stored-formats) has their layout.

@@ -82,3 +82,48 @@ Only the last of these was built.
 
 - A script has no cap of its own below its worker's.
 - The fault harness submits no scripts; the simulator's `--teams` does.
+
+## The rules in detail
+
+### Queueing
+
+- **Memory.** The script and its child processes count towards the worker's cap. Results are spilled
+  and other tasks give way to it. If it still does not fit, it is [paged](../docs/reference/memory.md#a-task-that-does-not-fit).
+- **Slots.** It needs a slot only to start, so a cluster with one slot can run it.
+- **Queueing.** A worker runs one script for each GiB of its cap, and at least one, unless it has
+  `--resources scripts=N`. Further scripts are queued, and users take turns. A script that another
+  script submits does not count. An adaptive cluster grows for queued scripts.
+- **Fairness.** Once there are several users, the last fifth of an environment's room for scripts,
+  rounded up, is for users who have none running. If there is room for several, the very last is for
+  such a user with `--min-slots`.
+- **Files.** Its current folder is the worker's, or its copy of `--working-dir`. That copy is
+  deleted at the end, with a note in the output if the script wrote to it.
+- **The end.** Its child processes are killed, its graphs are stopped and freed, and its locks are
+  released. What it published stays. Tasks that it fired and forgot go on, unless it was cancelled
+  or lost.
+
+### Failures and output
+
+| Event | What happens to the script |
+|---|---|
+| The scheduler restarts, or a standby takes over | It keeps running, through an outage of up to `longest_outage` (300 s), and so do `wait` and `logs --follow`. A new `Client()` waits, unless it is given a `timeout`. Its clients follow their worker to a scheduler's new address |
+| Its worker dies, or is frozen or cut off until its [lease](../docs/reference/promises.md#leases) expires | It is *lost*, and fails with the worker's name once it can't be running any more. With `--restarts`, it starts again after its earlier tasks have stopped, and [takes their work over](../docs/guides/submitting.md#survive-a-lost-worker) |
+| It exits while the scheduler is away | Its worker keeps its status and its output, however long the outage |
+| A worker's spill disk has no room for it | It is queued for another worker. If all refuse it, it fails after about two minutes |
+| It exits while its worker is cut off, and that worker is then given up | It counts as lost, since nobody can tell that it had ended. With `--restarts`, it runs twice |
+| Its worker is lost before it has begun | It starts elsewhere, which does not count as a restart |
+| It outgrows its worker's cap, and can't be paged | It is killed, and counts as lost |
+| `slackwater retire` names its worker | It keeps running, and the worker exits after it. `retire` waits, or fails if no other worker can run the script's tasks |
+| Its worker gets SIGTERM or SIGUSR1 | After SIGTERM, the worker waits for it. After SIGUSR1 it has 60 s to end, and is then lost. A `drain_timeout` limits both. If it gets SIGTERM too, as under Slurm, it is lost at once |
+| The cluster shrinks | `adapt` never retires its worker, and `scale` stops that worker last |
+| It is cancelled, or its user's token is revoked | It is killed at once, or within 5 s if it has a file half written. Its `finally` blocks don't run |
+| A backup is restored in which it is unfinished | It fails as a [`once`](../docs/reference/promises.md#when-a-task-can-run-twice) task does, and is not restarted |
+
+Standard output, standard error and what the script's tasks print form one stream, in order. `logs`
+writes the exact bytes to a pipe or a file. On a terminal it escapes control characters, so colours
+don't show.
+
+Past the limit on all output or on ended jobs, the oldest are dropped from the user who has most. A
+killed script loses the output that it had not sent yet: normally its last 0.1 s, or all since it
+could last reach the scheduler. While the scheduler is away, each worker keeps the last 1 MiB of what
+its tasks print, and the output says if that was too little.

@@ -51,3 +51,21 @@ Wrong guesses:
 
 `.compute()` in a task stays in its process, unlike Dask's. Libraries call it on small collections,
 and each such call would cost a process.
+
+## The rules in detail
+
+### Tasks that start tasks
+
+- A task gives up its slot whenever it waits for futures, with or without `secede`. It keeps the
+  slot while it waits for a lock, an event or a queue, unless it has seceded.
+- A waiting task keeps its process, which costs 8 to 16 MiB plus what the task holds. Deeper tasks
+  run first. If waiting tasks still fill a worker, some are restarted later, with a warning. A
+  single chain of nested tasks that the workers can't hold fails with `TaskMemoryError` or
+  `ClusterFull`.
+- Stopping a waiting task stops its children, except those that it fired and forgot, that are
+  published, or that another client wants.
+- `.compute()` in a task runs in that task's process. It uses the cluster once the task has a client
+  or a future, or with `scheduler="distributed"`.
+- A task may return futures. A future inside an argument other than a list, tuple, set or dict, such
+  as a persisted collection, reaches the task as a future. In both cases its result is kept while
+  the value that contains it is needed, and can be recomputed after that.

@@ -43,3 +43,45 @@ process, until `test_the_process_starts_small` showed it.
 
 Tasks share their worker's account. An account for each user's line of processes needs those `/proc`
 paths replaced by passed descriptors.
+
+## The rules in detail
+
+### Tokens
+
+The workers' token is a one-way function of the cluster's. A worker that is given the cluster's token
+starts itself again with the workers' one. It then wipes that from its own environment, as `/proc`
+shows it, and passes it to no task. Users' tokens are made from a random key in the state folder,
+which workers never see.
+
+| After | The former token | The new one |
+|---|---|---|
+| `token change` | Works | Works. Every worker is given its workers' token, as it connects |
+| `token finish` | Is refused, and so are its workers' token and its dashboard key | Works |
+
+After a change of the token:
+
+- Users' tokens and their dashboard links go on working. Links from version 0.5 or before end with the
+  token that they were made from: `status` prints the new one.
+- Tasks' tokens go on working for the clients that had work at the finish, until that work is gone.
+  Users' tokens from version 0.5 or before go on too. Whoever has the former token, and learns such a
+  client's or user's number, can make those. `user add` replaces one.
+- `finish` is refused while a client is connected with the former token, or a worker has not confirmed
+  the new one. `--force` ends those clients' work. A worker that is out of touch from the change to
+  the finish must be started again with the new token.
+- The state folder, its standbys and its backups have the new token. A scheduler that is started with
+  a former one uses the newest. One that is started with a token that its folder has never had uses
+  that instead, so restarting everything with a new token also changes it.
+- Connections within a machine are not encrypted. A local user who takes over a port that the
+  cluster still dials could relay one.
+- Connections that send garbage or oversized frames, or that stay idle, are closed, and add at most
+  about 4 MiB to a worker. A flood can delay new connections while it lasts.
+- A client reads from workers with a pass that the scheduler gives it. A worker asks the scheduler
+  about a user's pass at each request, so a user who was revoked reads nothing more. While no scheduler answers, users' reads wait.
+
+### Revoking
+
+`user add` ends that user's earlier token and dashboard link. `user revoke` also disconnects their
+clients, and stops their work, including fire-and-forget tasks, plugins, and unfinished tasks that
+only they have put in variables or queues. Their published datasets
+stay, and can still be recomputed, but a task that was submitted with one of those plugins fails.
+A lock stays held until its holder releases it or closes.

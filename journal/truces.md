@@ -131,4 +131,44 @@ as fenced, once its last promise has run out. The jurors are in the first round.
 - A task that found the tail of an idle worker's lease called the jury at once, and a short delay
   could have killed it. An idle worker now drops a short lease.
 
-[The manual](../docs/reference/failures.md#leases) lists what truces do not cover.
+[The manual](../docs/reference/promises.md#leases) lists what truces do not cover.
+
+## The rules in detail
+
+### Leases
+
+A worker runs its tasks under a lease of 7/8 of `worker_timeout`, which it renews eight times in
+that span. Over a slow network the lease is longer, up to 20 s. If it expires, each task is stopped,
+with its threads and child processes, and is killed 0.4 s later. Only after that does the task start
+anywhere else.
+
+While no scheduler answers, workers renew their leases through a quorum. That is a majority of up to
+nine chosen workers on different machines, or of three if there is only one machine. So tasks keep
+running through a scheduler's stall, restart or takeover, for up to `longest_outage` (300 s). The
+scheduler tells at least half of the chosen workers before it gives up on a worker. Those that are
+known to have ended count as told.
+
+A worker whose tasks should all end soon is content with a majority only for four times their
+length, and at least 10 s. After that it needs all the chosen workers, so the scheduler need tell
+only one. A task's length is the longest of three or more like it, or its own age if that is more.
+No such bound applies beside a task that is `once`, has seceded or is known to have had an effect.
+
+| If | Then |
+|---|---|
+| The only worker, or most of the chosen workers, are lost at once | Their tasks may still be running. A worker's short tasks start again after that bound, if one of the chosen workers is left. Others are not restarted for `longest_outage`, and the log says so. After a scheduler restart, that applies to all the tasks that it found |
+| A chosen worker is lost while the scheduler is away | A task that outlasts that bound is killed, and starts again |
+| A worker's own process stalls for about 3 s or more | Its running tasks may be killed, and start again |
+| A whole node is frozen | It keeps its file locks and transactions until it wakes, so a second run may wait or raise, as on Dask. `retry` it then |
+
+`slackwater retire --gone NAME` ends the wait in the second row. So does any proof of a worker's
+fate: it returns, answers on its port, reports its exit, is seen to have ended, or is frozen on the
+scheduler's machine. A reboot of its host counts too, as does a restart of its container under the
+same worker name.
+
+A lease can't prevent these:
+
+- Some code runs for a few milliseconds after a freeze, until it is stopped from outside. That
+  applies to a task that blocks or takes over `SIGURG`, a statically linked child, and a child that
+  was frozen without signals, as by a cgroup.
+- A scheduler that starts on an old copy of its state folder does not know of a missing worker's
+  lease.

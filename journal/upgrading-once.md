@@ -80,3 +80,13 @@ Large functions and expressions are literals, as is the writer of a Parquet file
 those are searched too. No old folder says what was running, so an unfinished append whose inputs
 were made fails until its user retries it: see [the bug](bugs/upgrade-repeats-a-cut-append.md).
 A user's own writer that returned anything else runs again, as it would have under its release.
+
+## The rules in detail
+
+### Old data
+
+A folder in an older [format](../docs/reference/limits.md#stored-formats) is converted once, as it is
+opened. `former/state` rewrites a state folder's rows in one transaction, and `former/spill`
+converts a spill file. A stored task must still produce the bytes that its checksum describes. Where
+those would now differ, its payload calls `former/payloads`, which stores and exchanges values as
+its own release did.

@@ -49,3 +49,17 @@ that too would keep the worker for as long as anyone submits.
 
 The cost: on a spot machine, a task that can't finish starts again when the machine goes, which may
 be a minute later than before. A task that hangs keeps its worker until the next signal.
+
+## It waits while the handover advances
+
+The 60 s were meant for an heir that is not coming, but they also [cut short a slow
+store](bugs/slow-handover-is-cut-short.md). At 30 MB/s they save 1.8 GB of a worker that may hold 100.
+
+| Option | Outcome |
+|---|---|
+| More requests at once | Each takes 16 MiB of the cap, and starved cores gain nothing |
+| Wait while any copy is being sent | A store that refuses every write is tried each second, so the worker would never leave |
+| **Count the 60 s from the last result that left, or the last new part that was stored** | Chosen. Each counts once, so the wait ends |
+
+A given `drain_timeout` and SIGUSR1 keep their limits. One result that takes over 60 s to reach another
+worker still shows no progress, and stays in the spill folder.

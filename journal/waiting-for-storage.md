@@ -62,3 +62,15 @@ took 12.0 s once before, and 7.3, 9.9 and 10.9 s after. Dask took 9.9. Each proc
 A user's own function keeps its slot while it waits, as in `benchmarks.compare slow-storage` (7.0 s
 against Dask's 8.6). So do Arrow's own S3 client and mounted file systems.
 [Writers came later](object-storage.md#ahead-and-behind).
+
+## The rules in detail
+
+### Loans
+
+Lending covers reads through fsspec or Zarr, and Dask's writers to S3. It does not cover your own
+functions, `once` tasks, Arrow's own S3 client or mounted file systems.
+
+Up to 7 tasks can wait for each slot, and at most 24 more than the worker has slots. Each has a
+process, so no more start once tasks hold half of the memory, or 70% for a lone slot's first loan.
+A slot is lent only while all queued tasks are of kinds that take under 2 s. If no reader gets a slot
+back for 5 s, the waiting ones start again, and their kind stops lending.

@@ -35,3 +35,26 @@ past the bound could start no thread, and hung.
 
 The worker gives free heap back at most once a second, and a task that came in between was judged by the figure of
 that moment. No task that could fit the cap is now refused within 2 s of a jump in the worker's own size.
+
+## The rules in detail
+
+### A task's memory
+
+A running task may be waiting for the one that lacks room. So that one starts anyway after 100 s, or ten
+times as long as any large one ran if that is longer. Beside a similar task that holds over half of the
+expected memory, it waits twenty times as long.
+
+| If the task | Then |
+|---|---|
+| Allocates memory and leaves it untouched | That is charged while there is room, and only watched once there is none. With huge pages, a block may take up to 2 MiB anyway |
+| Starts filling a block of 256 MiB or more | Idle cores prepare its pages, so all of it may become resident |
+| Writes into an input | Only its own view changes, and it is charged for the pages that it writes to. A NumPy broadcast, such as a block of `da.zeros`, is read-only, as on one machine |
+| Keeps a reference to a mapped input | Its process is replaced afterwards, and similar tasks get copies |
+| Leaves a forked child that has a mapped input | The child is killed, and you are warned |
+| Leaves a timer or a handler of SIGINT or SIGTERM, or replaces `sys.stdout` | That is undone when the task ends |
+| Returns a result that does not fit in memory twice | The result goes straight to disk, unless a short wait makes room |
+| Grows in bursts that no allocation announces, as when many threads fill memory at once | It needs a margin of twice the last burst, up to an eighth of the cap |
+| Can't fit on any worker | Its memory is [paged to disk](../docs/reference/memory.md#a-task-that-does-not-fit), and it goes on |
+
+Inputs of 4 MiB or more, and hot ones of 256 KiB or more, are mapped copy-on-write, so that slots
+share one copy.

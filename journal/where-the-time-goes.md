@@ -6,7 +6,7 @@ them sets the night's length? One machine can't run 2,000 real workers with pand
 
 **The answer.** The night takes **120 s, against a limit of 15**. Workers compute for a third of that.
 For most of the rest they wait: for a broadcast, for the last few machines of each phase, and at three
-barriers in a row. So coordination comes before any more work on kernels.
+barriers in a row. So coordination comes before any more work on kernels. [A later run](#the-third-run) took 147 s.
 
 ## Method
 
@@ -120,3 +120,55 @@ are small, and what stands in the way is CPU for each file.
 **So the build is faster at 96 workers, and the run on 2,000 is unexplained.** Slow hosts would explain its slow disks. A full disk takes
 about twice a machine's share of the parts, which the new stealing could bring about only at width. That is a guess. The next run of that size
 must come first in its budget, with a `--limit` that ends it in time.
+
+## Disks that fill
+
+**The question.** Does the night end when some machines' disks fill, and what makes them fill? Fourteen machines can show the first.
+
+It does. At `5f49bce7`, 112 workers took 54.9 s, against a limit of 10.7. With 8 GiB left on three of the disks, where each needs 14, they took 71.8 s,
+with 89 pauses. Every row was right. No disk filled by itself, and 504 workers with 30,000 small files showed nothing amiss either.
+
+## The third run
+
+**The question.** So is today's build slower than the first at 2,000 workers? Only there is the scheduler nearly always busy, and the table copied 2,000 times.
+
+**It took 147 s, against a limit of 17.** That is one run at `5f49bce7`, by the first run's method. Every row was right, no worker was lost, no disk filled,
+and the fullest worker held 1,516 of its 1,536 MiB. So the second run was probably just cut off. This one reached the group-by's end sooner than the first,
+and then lost 30 s to a few machines.
+
+| Phase | Half, 90%, last | Slots | Workers' cores busy | Disks busy | MB/s a machine sends | Scheduler busy |
+|---|---|---|---|---|---|---|
+| List, plan, import | First task at 4.0 | No task | 61% | 10% | 0 | 24% |
+| Read, merge, keep | 47.7, 50.8, 55.7 | 80% run, 29% wait for copies; some are lent | 51% | 18% | 17 | 84% |
+| Group and fit | 67.9, 68.6, 89.8 | 2% run, 33% wait for copies, 65% have no task | 18% | 2% | 10 | 51% |
+| Score and write | 119.3, 128.9, 147.1 | 44% run, 2% wait for copies, 54% have no task | 24% | 6% | 7 | 57% |
+
+The last row's shares run from 69 to 136 s, so they include the idle 21 s below.
+
+| Seconds | First run | What the fleet does | Why |
+|---|---|---|---|
+| 0 to 16 | 0 to 14 | Waits for the table | As before |
+| 16 to 56 | 14 to 65 | Reads | The first tail is gone. From 25 s the scheduler is over 90% busy |
+| 56 to 69 | 65 to 72 | Shuffles the totals | 256,000 new links, with cores a quarter busy |
+| 69 to 90 | 72 to 85 | **Eight tasks run** | Each opens about 450 links. Seven waited 3 to 8.5 s, and one 14 |
+| 91 to 119 | 86 to 107 | Scores, until half the machines are done | Hosts stole a tenth of the cores |
+| 119 to 147 | 107 to 120 | **Tail** | Five of the last 14 machines lost 24 to 40% of their cores, and their tasks took twice as long. Each sent away 1.2 to 1.9 GB, or 13 to 20 of its 192 parts |
+
+**A link's handshake costs 8 ms of CPU** on a machine with the fleet's image. Its OpenSSL is configured to prefer the curve P-384, for which version 3.0 has no fast code.
+The two ends took 4.0 and 3.5 ms. With X25519, which is OpenSSL's own first choice, they took 0.5 and 0.25. That would be 2 s of each of the eight tasks, and
+about 2,000 core-seconds of the shuffle. We did not name a curve in the code. It would override the choice of whoever set up the machine, and on OpenSSL 3.5 it would switch off
+the post-quantum exchange. Fewer links would serve everyone: one to each machine needs an eighth of these.
+
+**A tenth of the scheduler's time** in the reading phase went on walking the lookup table's 48,000 users, once a cycle for each slow worker. That is fixed, and was not timed again.
+
+### What stands in the way now
+
+| Seconds above the limit | Cause | What would remove it |
+|---|---|---|
+| 40 | CPU for each file: 0.44 core-seconds alone, and about 1.3 through Dask, pandas, S3 and a spill. 112 workers take 55 s for as many files each | No kept copy to spill, and fewer frames between steps |
+| 30 | Links between all workers, for few bytes | One link to each machine |
+| 28 | Machines that slow down after they have their parts. Their links carry a tenth of what their cores work through | Reading their files again elsewhere, which runs a finished task twice with no fault |
+| 12 | The table's broadcast | Reading files meanwhile |
+| About 20 | The scheduler's one core | Fewer than seven tasks for each file |
+
+The last figure is what the others leave. Each size has been run once, on hosts with other tenants, so the 27 s between the first and third runs may be the day's.

@@ -94,3 +94,42 @@ The job's page, the notebook's view and `performance_report` are one Jinja templ
 with no script. Drawing in the browser would have needed a second implementation for the other two.
 The dashboard merges each new version into the page node by node. It used to replace whole tables,
 and so had to stop updating one while any of it was selected.
+
+## The rules in detail
+
+### Jobs and their reports
+
+A job is one `compute`, `persist` or `map`. Calls of `submit` with one function also form a job,
+until one fails or they pause for two seconds. So do the calls inside one `span`, whatever their
+function.
+
+`span("name")`, from `slackwater` or `distributed`, names the jobs in its block, and nested spans
+give `outer/inner`. A graph that was built in a span has that name, unless it is computed in
+another. `compute`, `persist` and `get` also take `job_name=`. `submit` and `map` don't, since they
+pass their keywords to your function. Names are cut to 200 characters. An unnamed job is called
+after its function or its output.
+
+Causes are weighed by how long they lasted, so one straggler counts for all the time that the job
+waited for it. `running` is named only if it took 60% of the time, and nothing else took a quarter.
+
+The cause is `failed`, `cancelled` or `stuck` when time is not the question, and `brief` for a job
+of under 0.1 s. `report["elapsed"]` has the seconds for every cause. The clock starts when the
+client is handed the graph, so it leaves out what Dask does before that. Workers report their times
+twice a second, and the rest is sampled up to 40 times a second.
+
+| In `report["job"]` | Meaning |
+|---|---|
+| `done`, `left` | The share of work done, and the time left on the slots that the job has lately had. Both are estimated from similar finished tasks, and `done` falls if tasks are added or get slower. While over a fifth of the work left, or any four similar tasks, are of a kind that has not been timed, `is_guess` is true, and screens count tasks instead. No time is given then, nor while a straggler runs or a task can't start |
+| `stage` | The kind of task that has most of the work under way: its `name`, the share of its tasks that is `done`, the seconds `left` for the kinds that have begun, and how many wide ones are `to_come`. Screens show it while `is_guess` is true |
+| `straggler` | A task that has taken at least 0.25 s, and four times the mean of similar ones. Its imports don't count. The report also lists the five slowest |
+| `on_full_cores` | How often running tasks were computing on a machine that was under 10% idle, or held back by a CPU quota. From 60%, the cores are called the limit |
+| `in_io`, `asleep` | How often tasks were in an uninterruptible wait, or waiting for the network, a lock or a timer. From 50% `in_io`, disk I/O is called the limit |
+| `obstacle` | Why a ready task can't start: no worker has its `resources`, or none that it names is connected. Once nothing else runs, the job shows as `stuck`, though its state in JSON stays `running`. It goes on when such a worker joins |
+| `error`, and its `others` | Up to ten different errors, each with its first task and traceback. Past three with the same class and line, the rest are only counted |
+
+The report also names any machine whose CPU, tasks, disk or network was slow while the job ran.
+
+Spilled bytes are charged to the job that made the result, even after it has ended. Copied bytes are
+too, until it ends, and after that to the job that reads them. `peak` counts every copy in memory.
+Results that are recomputed after a job has ended count as `recomputed`, but add nothing to its
+time.

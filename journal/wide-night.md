@@ -64,6 +64,47 @@ Shares of the scheduler's time are from profiles on four busy cores. Bytes are w
 | A busy scheduler surveys its fleet half as often | Those surveys took 11% |
 | Rows are compressed twice, and facts are too | The journal fell from 642 bytes a file to 305. The second pass takes batches from 64 MB to 22, in 0.09 s. zlib gave 17, in 0.45 s |
 
+## Reports that queue
+
+The longest stall was no long turn. A log of each second's wait, beside the time of each kind of report, showed two queues.
+
+- **Outputs.** Each takes six reports and about 90 µs to read. A turn read for 8 ms, and then sent 128 more. Now it reads for a fifth of the
+  time that reports have waited, up to 50 ms. So workers wait for their turn to be filled, and their reports and leases don't.
+- **Sizes.** Each cycle asked about 12,000 more results, even if the last answers were unread. Now it does only if none came, or none queue.
+
+An exchange that only waits for its sizes is also no longer reviewed in each cycle, and a fetch and an intent each do a little less.
+These were timed together, not apart: three runs of each version in turn, with 2,000 stand-ins on 16 cores of an AMD EPYC, and timers round the scheduler's
+parts. The two nights ran side by side. The host was busy in the first round, where three of the four runs were cut off at 80 s.
+
+| Seconds; one figure for each run | Before | After |
+|---|---|---|
+| A join of 80,000 files: longest stall | At least 1.09, 0.52, 0.49 | 0.39, 0.26, 0.28 |
+| To its end | Cut off, 49.8, 48.0 | 51.6, 45.1, 44.1 |
+| The scheduler's CPU | Cut off, 45.3, 41.6 | 44.6, 38.1, 37.5 |
+| 100 users of 3,500 files, no join: longest stall | At least 5.2, 5.0, 3.0 | Cut off, 0.25, 0.22 |
+| A small job beside them, 99th percentile | Cut off, 2.3, 1.3 | Cut off, 0.44, 0.54 |
+| To their end | Cut off, 62.0, 60.5 | Cut off, **62.6, 62.4** |
+
+The night of 300,000 files was not run again. On four overloaded cores with one link process, a first form of this showed no gain: there the
+link process was the limit.
+
+### Why 100 users get so few tasks a second
+
+Those nights ran 6,000 to 7,000 a second, with the scheduler's thread busy throughout. So clients and the disk are not the limit. Every task is a writer, with
+an intent and three more facts to journal, and with 100 users every slot is contested.
+
+| µs of the scheduler, for each task | |
+|---|---|
+| Its `Done` | 32 |
+| Its intent | 8 |
+| The rest of reading: frames, heartbeats and leases | 30 |
+| Placing it | 21 |
+| Making it ready, releasing and forgetting it | 14 |
+| Making its `Run`, posting mail, and intake | 11 each |
+| Policy cycles | 6 |
+| Not timed: the loop, the journal's thread and ticks | 32 |
+| All, where 20,000 a second would need 50 | 176 |
+
 ## What we guessed wrong
 
 - **That rows had to become templates.** Records take 420 bytes a task, which is 390 MB here. All the excess was in exchanges' and writers' side tables.
@@ -73,5 +114,10 @@ Shares of the scheduler's time are from profiles on four busy cores. Bytes are w
 
 - **The profile is flat.** A run of the first hop costs about 100 µs, and an output 280. Placing takes 13%, workers' reports 25%, intake 10% and the cycle 18%.
   Sending an output's `Assemble` with its run would save the `Locate`, which is 5%.
-- **The first writer to finish marks its whole lineage** as built on, in one turn: 0.2 to 0.35 s here, so about a second with a million files.
-  To slice that, everything that reads the mark or forgets a task would have to finish the walk first.
+- **A writer costs three times what 20,000 tasks a second allow**, in no one place. Its facts could be one, and its intent could be answered in a batch.
+
+## At full size, with the longer reads
+
+One run each at `f1497895`, on 16 quiet cores. The night took 158 s, where it had taken 184, and its longest stall 0.57 s, where that had been 1.45. With 20 workers
+lost, those were 160 and 0.63, against 190 and 1.36. The earlier runs were on another machine. The listing takes 15 s, and the scheduler's one core is then busy for 137 of
+the other 143: 919,000 runs at 150 µs each. So only a cheaper run, or fewer, would reach 150 s.

@@ -56,3 +56,22 @@ Only the chosen one was built.
 
 Other data need not come from an update. So a writer whose output differs in every run fails if it is lost
 in the moment in which it replaces a file. That is loud, and `repeatable` lifts it.
+
+## The rules in detail
+
+### Limits
+
+| Case | What happens |
+|---|---|
+| A file is replaced | It keeps its mode and any symbolic links to it, but not its owner or hard links |
+| The target is a pipe, SFTP, or a folder that you can't write to or rename in | It is written in place, and can be left incomplete |
+| Two jobs append to one file | They take turns. On S3 that holds only within one cluster |
+| A killed task leaves half a row, and another program appends after it | The job fails, and names the file |
+| A `method` passed to `to_sql` commits by itself, and its task is lost | The job fails, and names the partition |
+| A `to_sql` task commits and is lost, and its partition comes out differently | The job fails, and names the partition |
+| `to_parquet` has a `partition_on` column that differs from run to run | On a disk with extended attributes, a lost run's files are removed. Elsewhere the job fails before it repeats a row |
+| A `method` writes through a connection of its own | The ledger does not cover that. Annotate the call `once` |
+| An update in place reads before a `persist`, or builds its paths in your function | The job fails rather than update a file again. On a disk with extended attributes, and for Zarr through s3fs, it tells that by a signature on what it has read |
+| Anywhere else, a writer is lost as it replaces a file or stores a block, and then has other data for it | That may be such an update, so the job fails. Zip and Avro files differ in every run. Write new files, or annotate the write `repeatable` if its job reads none of them |
+| A function reads the very file that its task is to create, if that exists | Without a signature, a second run adds to the first one's output |
+| Tasks read through `simplecache::`, `filecache::` or `blockcache::` | Each task asks the store for the file's version, so the store must answer. If a web server sends no `ETag`, a change that keeps the size is missed, as on one machine. A named cache still serves a file that has been removed. `blockcache::` with a `cache_storage` is refused |

@@ -104,3 +104,28 @@ drafts; the two were not timed apart on a cluster.
 In three runs of 70 s, 71 workers and schedulers were killed at random during 44 rounds of appends to
 PostgreSQL, a CSV file, an S3 object, an HDF5 file and a Parquet folder, and of replacing an SQLite
 table. Each had every row once, and nothing was left beside it.
+
+## The rules in detail
+
+### Each writer
+
+A writer that is no longer needed, as after Ctrl-C or an error in another partition, is stopped as if
+it were cancelled, unless it is `once`. So it can't write over a later job's files. A write that
+keeps parts or a ledger waits up to 10 s for that, and removes them, before it raises its error.
+
+| Writer | How it writes |
+|---|---|
+| `to_csv` with `single_file=True` or `mode="a"` | Partitions are written in parallel next to the file, and one task joins them, so the data briefly takes twice its space. If a partition fails, the file stays as it was. A zip archive gets one member |
+| `to_hdf` | The same. Unless `mode="w"`, the existing file is copied first. It fails if another process has the file open, or the disk has no room for the copy |
+| `to_sql` on PostgreSQL and SQLite | Each partition is committed together with a row in a ledger table, `slackwater_ledger_…`, which is dropped at the end. A task first checks that the table can be created, even with `compute=False` |
+
+These are `once`, besides those that the manual lists:
+
+- `to_sql` to any other database, with `AUTOCOMMIT`, as a user who may not create tables, or where a
+  publication would send the ledger to logical replicas. You can also annotate it `once` yourself,
+  to have no ledger.
+- `to_csv` that appends to a zip archive. Also one whose single file is a pipe, is in a folder that
+  you may not write to, or is neither on a disk nor on S3.
+- `store` or `to_zarr` of an array that was opened from the same target.
+
+A `to_parquet` with `partition_on` keeps notes in such a folder until it has succeeded.

@@ -68,3 +68,12 @@ Plain direct writes of 42.5 GiB from 64 processes had the same shape there, and 
 preallocating the files and using huge pages did not help. Those bytes must be on disk before the
 model is fitted, and 24.7 s of paced tasks come after it. So no design can beat 67 to 76 s on that
 disk, although its `dd` floor, which adds a quick read-back instead, is 53 to 64 s.
+
+## The rules in detail
+
+### Pauses
+
+Most pauses last a few milliseconds. If one lasts 2 s longer than twice its usual write, or 15 s in
+all, the worker hands its queued tasks back. It does so at once if its disk is full or failing. The
+scheduler then logs a warning, unless the memory is simply in use by running tasks. If spilling can
+free nothing, the first queued task still runs, since only its end can free memory.

@@ -23,3 +23,27 @@ domain is a machine, and the simulator's runs are the same to the step.
 | The scheduler counts bytes between zones | It has each holder's sums by section already, so workers report nothing more |
 
 Sites and teams are cut from a list that is sorted by zone, so at most one straddles each border. They are not cut exactly there.
+
+## The rules in detail
+
+### Each rule
+
+Nothing changes until two zones are named. A worker that names none counts as a zone of one machine
+for second copies, though it may really be in one of the others.
+
+| What | With zones |
+|---|---|
+| `replicate` and `scatter` | Each copy goes to the zone that has fewest. They return with copies in two zones, unless no worker of a second zone takes one. A copy is then added there later. No policy or `rebalance` drops the only copy in a second zone |
+| The [`safeguard` policy's](../docs/reference/memory.md#policies) copies: checkpoints, blocks, and hot, costly or small held results | Go to another zone. In a zone that has over three quarters of the workers they go to any other machine, as the rest could not hold them |
+| The [quorum for leases](../docs/reference/promises.md#leases) | Has its seats from each zone in turn, and at most half in one, so a lost zone's tasks start again after `worker_timeout`. A zone that would have over three quarters of the nine seats keeps them |
+| A hot result of 2 MiB or more | Enters each zone once. A machine may then send it to two others at once, so that takes up to twice as long as one copy |
+| Any other copy | Comes from the worker's own zone, if that has one |
+| A shuffle | Reads each block in the reader's zone, if it has a copy there. Parts of an array, and the first of a wide shuffle's two hops, keep to neighbouring machines of one zone where they can |
+
+A shuffle's blocks have one copy until [losses are seen](outliving-machines.md#second-copies). So with
+three zones, two thirds of its bytes cross between them.
+
+A job's report and `slackwater status` show them once there are any. The metric is
+`slackwater_between_zones_bytes_total`. They count results that workers copy from each other, and
+shuffles' sections, before compression. They leave out what clients, the scheduler and the store send.
+Where a shuffle reads second copies, its share is estimated from the number of blocks.

@@ -6,22 +6,23 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 Worst first.
 
-- [A restarted script does not repeat a task with side effects whose input file has grown](restarted-writer-misses-a-grown-input.md)
-- [Threads whose page faults are not counted can pass a small cap](uncounted-threads-pass-the-cap.md)
+- [A restarted script repeats side effects for a file that it has not really changed](restarted-script-repeats-writers.md)
+- [Many threads whose page faults are not counted can pass a small cap](uncounted-threads-pass-the-cap.md)
+- [A group-by fails if one partition's groups take several times the cap](one-partitions-groups-must-fit.md)
 - [With a tied plugin, tasks that start tasks fail once every worker has one waiting](tied-plugin-fails-nested-tasks.md)
-- [With a tied plugin, a task that waits for `client.run` or another task unseen never ends](tied-plugin-holds-up-a-call.md)
-- [Shuffles in a row never end under constant losses, with little disk and no store](shuffles-with-little-room-never-end.md)
-- [A loop of persists keeps every task, if its results have over 1 GiB](large-loop-keeps-every-task.md)
-- [A result of an unseeded input can fail with `ResultDiverged`, though its copy has survived](held-result-is-withheld-though-it-survives.md)
+- [With a tied plugin, a call waits for the running task, and two tasks that meet unseen never end](tied-plugin-holds-up-a-call.md)
+- [A small script can be killed for memory on a small, busy worker](script-is-refused-though-it-fits.md)
+- [Shuffles in a row fail under constant losses, with little disk and no store](shuffles-with-little-room-never-end.md)
+- [A loop of persists keeps every task, if the state folder has no room for its results](large-loop-keeps-every-task.md)
 - [Off Linux, a local scheduler refuses a dataframe that is already planned](laptop-refuses-a-planned-frame.md)
+- [A stored partition that is larger than the cap is loaded whole, and paged, by every task that takes it](stored-partition-is-paged-by-every-task.md)
 - [A large inventory takes more than one policy cycle](large-inventory-takes-cycles.md)
-- [The first writer after a wide shuffle stalls the scheduler](first-writer-marks-its-lineage-in-one-turn.md)
 - [Tasks with side effects that wait for each other are held up in turn](writers-that-meet-wait-in-turn.md)
 - [A large cache is filled again for every task whose key has a new prefix, and for every new client](cache-is-filled-for-every-new-name.md)
 
 ## Stated limits
 
-No design gives the right answer, or one machine or Dask does the same. The manual has each.
+No design gives the right answer, or one machine or Dask does the same. The manual, or the journal entry of its mechanism, has each.
 
 - [A plugin that binds a port fails the tasks that take an older result that can't be pickled](binding-plugin-fails-older-process.md)
 - [A task's change to a script's class is lost with no error, if it returns no instance](class-change-without-an-instance-is-lost.md)
@@ -101,7 +102,9 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A partition that was made in batches knew more or less of its labels' spacing](batches-change-the-spacing-of-labels.md)
 - [A merge in batches gave floats where one machine gives categories](batches-of-a-merge-lost-a-category.md)
 - [Rows of a large file went to other partitions of a sort than on one machine](batches-of-a-sort-went-to-other-partitions.md)
+- [A Parquet file that was read in batches could have its categories in another order](batches-reorder-a-keys-categories.md)
 - [More of a user's functions ran at once than there were slots](blocked-borrowers-pass-the-slots.md)
+- [On starved cores, one thread with no counter can pass the slack](blocked-thread-outruns-the-guard.md)
 - [`text_blocks_to_pandas` failed if it was given bytes](blocks-of-text-in-memory-fail.md)
 - [A chain of brief tasks gets a fraction of its share](brief-chain-waits.md)
 - [A stopping worker gives up its results at the first failed write](brief-disk-fault-abandons-save.md)
@@ -112,8 +115,11 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A holder that kept the GIL for 30 s failed those who waited](busy-holder-fails-waiters.md)
 - [A new scheduler that is never idle keeps no room for a full disk](busy-journal-has-no-ballast.md)
 - [Rows that tasks write to set-up's C stream are lost](c-stream-is-never-flushed.md)
+- [A cached step of a dataframe changed the order of rows](cache-changes-the-order-of-rows.md)
+- [A cached task kept its answer when the object at its URL was replaced](cache-misses-a-replaced-object.md)
 - [A single CSV behind a cache lost rows](cached-csv-loses-rows.md)
 - [A task's writes to set-up's HDF5 file are lost](cached-hdf5-writes-are-lost.md)
+- [A cached `read_json` read every file again when one had changed](cached-json-is-all-read-again.md)
 - [A model that tasks had cached got no holder, and half of the slots stayed idle](cached-model-gets-no-holder.md)
 - [A read through a cache gave rows from before the script's own write](cached-read-misses-own-write.md)
 - [A done-callback that waits on `get_executor()` stops every callback of its client](callback-on-executor-deadlocks.md)
@@ -233,6 +239,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Ranks stay failed through a retry, and start unasked at a restart](failed-gang-starts-at-a-restart.md)
 - [A failed input under a wide task stopped the scheduler for minutes](failed-input-freezes-scheduler.md)
 - [A set-up that fails when it is repeated leaves a module's globals half set](failed-repeat-leaves-globals-half-set.md)
+- [A replay that misses one of its own writes raises a bare FileNotFoundError](failed-replay-raises-a-bare-error.md)
 - [A second run that had raised runs again after a restart, though its original is back](failed-second-run-is-repeated-after-a-restart.md)
 - [A second run that fails leaves a finished file cut short](failed-second-run-truncates-output.md)
 - [One failed start of a task process hung its slot](failed-spawn-hangs-slot.md)
@@ -280,6 +287,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [The first of a plugin's teardowns takes away what the others need](first-teardown-spoils-the-rest.md)
 - [A library hangs its task if its constructor waits for a thread that sleeps](first-wait-deadlocks-loading.md)
 - [After a long outage, the first worker back repeats the tasks that the others had finished](first-worker-back-repeats-the-others-tasks.md)
+- [The first writer after a wide shuffle stalls the scheduler](first-writer-marks-its-lineage-in-one-turn.md)
 - [A user whose minimum is their maximum keeps the worker with the GPU](fixed-share-keeps-the-gpu-worker.md)
 - [Reading 16 files or more through Arrow's file system could fail](folded-fragments-are-taken-for-numbers.md)
 - [`--follow` shows output and ends that are not on record](follow-tells-an-unrecorded-end.md)
@@ -313,6 +321,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A get timed out after a cancelled one, though its queue had a value](get-times-out-after-a-cancelled-one.md)
 - [A bundle that had been given up was deleted when it came back](given-up-bundle-not-revived.md)
 - [A script's global keeps only one task's additions](global-keeps-one-tasks-additions.md)
+- [A Go program with no cgo that is linked dynamically can crash in a task](go-program-crashes-in-a-task.md)
 - [`X.T @ X` differed in its last digits beside another product](gram-matrix-differs.md)
 - [Building a graph fails while another thread imports `distributed`](graph-fails-while-distributed-loads.md)
 - [`groupby(...).cov()` and `corr()` failed](grouped-covariance-fails.md)
@@ -327,6 +336,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Tasks ran twice because a healthy machine was swamped](healthy-machines-have-tasks-remade.md)
 - [A second restore deletes the unclaimed results that a restarted worker had inherited](heir-forgets-what-it-inherited.md)
 - [A held run's shared lock fails its second run](held-reader-fails-second-run.md)
+- [A result of an unseeded input can fail with `ResultDiverged`, though its copy has survived](held-result-is-withheld-though-it-survives.md)
 - [A cut-off worker's run keeps its locks, so the second run fails](held-run-keeps-its-locks.md)
 - [A scheduler's restart fails healthy tasks that have timeouts of their own](held-task-times-out.md)
 - [A drain leaves behind an original that waits for a second run](held-up-original-is-not-handed-over.md)
@@ -397,6 +407,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task that finished before it was stored runs again if its client is late](late-clients-finishes-are-dropped.md)
 - [An argument's copy that outlives its task saves nothing](late-copy-saves-nothing.md)
 - [A large model after a shuffle stalls the scheduler](late-model-stalls-the-scheduler.md)
+- [A script that removes its tasks' files just before it is lost does not get them again](late-removal-is-not-reported.md)
 - [A worker that got a Service's new route late was given up after a restart](late-route-loses-a-worker.md)
 - [A needless second run replaced the last copy of a result](late-second-run-destroys-last-copy.md)
 - [A store that first answers long after a restore stops new jobs](late-store-stops-new-jobs.md)
@@ -404,6 +415,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A worker that returns long after a restore stops new jobs](late-witness-stops-new-jobs.md)
 - [`scatter` and `replicate` could return with both copies on one machine](late-worker-misses-a-second-copy.md)
 - [A script that is cut short drops the fired tasks of one that it submitted](launchers-end-drops-childs-fired-tasks.md)
+- [After a change of the token, Slurm's new jobs were refused](launchers-keep-the-former-token.md)
 - [A refused command makes the scheduler log a frame that can't be decoded](leader-logs-a-question-as-garbage.md)
 - [A leader waits for ever for a silent standby that it had gone on without](leader-waits-for-lost-standby.md)
 - [A user at its least keeps the worker with the GPU](least-keeps-the-gpu-worker.md)
@@ -500,6 +512,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An operator's `client.run` inserts its rows into SQLite twice](operators-call-inserts-twice.md)
 - [An operator's `client.run` misses users who have set-up of their own](operators-call-misses-users.md)
 - [An operator's upload changed other users' answers](operators-upload-reaches-other-users.md)
+- [The client looked up a file system's options as objects](options-taken-for-objects.md)
 - [Optuna's `DaskStorage` lost its trials when the scheduler restarted](optuna-loses-trials-at-restart.md)
 - [On Python 3.13, a hot instance's attributes could be reordered unseen](order-of-attributes-is-not-watched.md)
 - [`scatter` and `replicate` fail, blaming room, if the scheduler hears no worker for 30 s](orders-blame-room-in-a-cut.md)
@@ -522,6 +535,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A paged task that sweeps its memory many times neither ends nor fails soon](paged-task-crawls-and-does-not-fail.md)
 - [A paged task waits for ever on a hung disk that nothing else uses](paged-task-hides-a-hung-disk.md)
 - [A paged task that may run only once was stopped for one that could have been paged](paged-task-is-stopped-for-an-unpaged-one.md)
+- [A paged task's error names one of our C files as its input](paging-error-names-our-source.md)
 - [A dataset could not be made again after an upgrade of pandas](pandas-upgrade-loses-datasets.md)
 - [A task that reaches a parent as it forks is not watched](parents-first-task-is-not-watched.md)
 - [A partial copy of the store counts as whole](partial-copy-of-the-store.md)
@@ -623,6 +637,8 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A restart recorded a failure that no client had been told of](restart-invents-job-failure.md)
 - [A restarted worker offered the stub of a result that had stayed](restart-revives-unpicklable-stub.md)
 - [A restart runs finished tasks again for a task that has been cancelled](restart-runs-inputs-of-cancelled-task.md)
+- [A restarted script runs a finished `once` task again](restarted-script-repeats-a-once-task.md)
+- [A restarted script does not repeat a task with side effects whose input file has grown](restarted-writer-misses-a-grown-input.md)
 - [Many restarts on a full state disk use up the ballast's room](restarts-use-up-the-ballast.md)
 - [After a restore, changed uploads read as empty or as the installed module](restore-empties-uploads.md)
 - [A restore runs a cancelled job if every worker has restarted](restore-forgets-a-restarted-workers-cancellation.md)
@@ -808,6 +824,9 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Tasks that run at once have one `threading.get_ident()`](slots-share-one-thread-id.md)
 - [The cluster idled while a stage's last tasks waited for one slow disk](slow-disk-holds-last-tasks.md)
 - [Several slow disks held up a shuffle, though one alone was worked around](slow-disks-hide-each-other.md)
+- [Under a new name, a stale standby led without one that a worker had named](slow-etcd-hides-a-named-standby.md)
+- [A stopping worker gave up a handover that was still advancing](slow-handover-is-cut-short.md)
+- [The last worker can't retire while a release is on its way to the disk](slow-journal-fails-a-retirement.md)
 - [Healthy workers behind a full queue were given up](slow-link-loses-healthy-workers.md)
 - [A slowly sent job piles up on a few workers](slow-sender-piles-up-work.md)
 - [Closing a SLURMCluster neither waits for teardowns nor reports their failure](slurm-close-loses-teardowns-rows.md)
@@ -969,6 +988,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A wide frame was written to the workers' memory](wide-frame-goes-to-workers-memory.md)
 - [One gang passes a quota by more than one result](wide-gang-passes-the-quota.md)
 - [The blocks of a wide merge are made on every worker](wide-merge-is-made-on-every-worker.md)
+- [A task with several slots waited for ever for a child that needed them](wide-parent-waits-for-ever.md)
 - [A plugin that had been withdrawn failed the next task](withdrawn-plugin-fails-a-task.md)
 - [A script that prints much and exits in a long outage counts as lost](wordy-script-is-lost-in-a-long-outage.md)
 - [A worker that was given an address joins the cluster in a scheduler file](worker-ignores-its-address.md)

@@ -15,5 +15,5 @@ Status: stated limit
   later. Until the original is collected is wrong too: the script may by then have told it to keep its files, which the copy never saw.
 - **Cost:** none
 - **Independent review:** Confirmed. The lock's copy and the parts' copy make the same calls in the same order, and only a later task tells
-  them apart. Nothing is lost, and a message says what stayed. [The manual](../../docs/reference/values.md#finalisers) states it.
+  them apart. Nothing is lost, and a message says what stayed. [The rules](../live-objects.md#limits-of-finalisers) state it.
 - **Test:** `tests/cluster/test_lent_arguments.py::test_a_copy_removes_a_file_that_its_task_made_only_if_it_holds_it`

@@ -21,6 +21,6 @@ Status: stated limit
   - A sparse matrix that has put its entries in order.
 - **Cost:** A sparse matrix that is out of order is copied to be hashed.
 - **Independent review:** Confirmed. The global did change, and only its user knows whether that matters. The error is loud, and one line
-  answers it. [The manual](../../docs/reference/values.md#classes-that-a-script-defines) states it.
+  answers it. [The rules](../script-classes.md#changes-to-a-class) state it.
 - **Test:** `tests/serialization/test_class_changes.py`: `test_a_use_that_changes_a_global_needs_task_local`, and the cases of a protocol, a generator,
   an enum's property and a library's object

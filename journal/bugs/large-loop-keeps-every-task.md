@@ -1,10 +1,10 @@
-# A loop of persists keeps every task, if its results have over 1 GiB
+# A loop of persists keeps every task, if the state folder has no room for its results
 
 Status: open
 
 - **Found by:** a review of the night at its real width
 - **Showed as:** After 300 rounds of `x = (x + 1).persist()` on 200 chunks, the scheduler had all 60,000 tasks. With 300,000 chunks, round 67 would be refused with `LimitExceeded`.
 - **Cause:** A lineage was cut only once it had twice the bytes of its results, which chunks of any size never reach.
-- **Fix:** In part. A lineage of over 20,000 tasks and 32 rounds is now cut into the state folder, if its results have at most 1 GiB. Larger ones can't go there, and to forget their lineage with no durable copy would turn a lost worker into lost data. Next: cut them into the store, or keep a round as one description of a layer.
-- **Cost:** Up to 1 GiB is written to the state folder, in the background, at most once in 32 rounds.
-- **Test:** `tests/core/test_saving.py::test_a_long_loop_of_large_results_is_cut`
+- **Fix:** In part. A lineage of over 32 rounds is now cut into the state folder once it has 20,000 tasks, and as many for each GiB of its results. Results of over 1 GiB must fit in a quarter of that disk's room. Larger ones can't go there, and to forget their lineage with no durable copy would turn a lost worker into lost data. Next: cut them into the store, or keep a round as one description of a layer.
+- **Cost:** Saves are in the background, and write at most 54 KB for each task that the loop has run. Cutting at 20,000 tasks whatever the size was not chosen: 1,000 chunks of 100 MB would pass through the scheduler every 32 rounds, and be held on the workers meanwhile, to free 13 MB of records.
+- **Test:** `tests/core/test_saving.py::test_a_long_loop_of_results_that_the_state_folder_cannot_hold_is_cut`

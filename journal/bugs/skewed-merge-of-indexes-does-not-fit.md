@@ -9,7 +9,7 @@ Status: fixed
 - **Fix:** Where a merged label is repeated, as skew implies, pandas orders rows as for columns, so
   the same slices serve. Slices that match nothing get the whole's order and index name. Indexes
   of objects or of unlike types, outer merges with missing labels, and the other keys that
-  docs/reference/exchanges.md lists are still merged whole.
+  [the rules](../batches.md#what-is-left-whole) list are still merged whole.
 - **Cost:** Up to two more passes over the slices.
 - **Test:** `tests/exchange/test_skew.py::test_a_merge_of_two_indexes_is_sliced`,
   `test_slices_of_two_indexes_give_what_dask_gives`

@@ -4,7 +4,7 @@ Status: fixed
 
 - **Found by:** an independent review of 0.3's promises
 - **Showed as:** `TaskMemoryError`, where one machine with more memory answers, if a skewed merge's
-  keys are of the kinds that docs/reference/exchanges.md lists: two indexes of objects other than dates,
+  keys are of the kinds that [the rules](../batches.md#what-is-left-whole) list: two indexes of objects other than dates,
   for example. It is so too if the partition is written as JSON that is indented or not in lines.
 - **Cause:** For these keys pandas' order, labels or types depend on the whole of each side.
 - **Fix:** Slices were tried for intervals, for -0.0 and for indented JSON, and did not give Dask's

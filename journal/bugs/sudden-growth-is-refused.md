@@ -14,5 +14,5 @@ Status: stated limit
   kept the cap. With the margin they are refused at 237 or less. So the wait was not kept.
 - **Way round:** Raise the cap by an eighth.
 - **Independent review:** Confirmed while the cap is held without the kernel's help. A burst is seen only afterwards, so either room is kept
-  for the next or the cap is passed, and the cap comes first. [The manual](../../docs/reference/tasks.md#a-tasks-memory) states it.
+  for the next or the cap is passed, and the cap comes first. [The rules](../what-a-task-may-have.md#a-tasks-memory) state it.
 - **Test:** `tests/cluster/test_bursts.py::test_a_task_that_grew_suddenly_needs_at_most_an_eighth_more`

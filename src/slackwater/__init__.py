@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any
 from slackwater import bridge, unsupported
 from slackwater.system.portable import IS_LINUX
 
-__version__ = "0.5.0"
+__version__ = "0.6.0"
 
 __all__ = [
     "Actor",

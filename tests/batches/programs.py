@@ -9,7 +9,8 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from slackwater.dask_compat.batches import pipeline, sizes, spool
+from slackwater.dask_compat.batches import pipeline, sizes, spool, stored
+from slackwater.serialization import deserialize, serialize
 from tests.exchange import kinds, test_differential
 from tests.exchange.test_skew import describe
 
@@ -84,7 +85,7 @@ def program(pick):
 
 
 def check(monkeypatch, pick, build, cap=None, batch=1 / 4, hops=1, may_unfuse=True):
-    """Returns how many times each class of source was run to its end."""
+    """Returns how many times each class of source was run to its end, or of part stored."""
     cap, ended = cap or pick.choice([15_000, 30_000, 60_000]), Counter()
     spooled = pipeline._Pass.spooled
 
@@ -93,6 +94,13 @@ def check(monkeypatch, pick, build, cap=None, batch=1 / 4, hops=1, may_unfuse=Tr
         ended[type(run._source).__name__] += 1
         return found
 
+    def as_loaded(rows):
+        part = stored.to_store(rows)
+        ended[type(part).__name__] += 1
+        return deserialize(memoryview(bytearray().join(serialize(part).parts)))
+
+    monkeypatch.setattr(stored, "INLINE_BYTES", 0)
+    monkeypatch.setattr(pipeline, "as_part", as_loaded)
     monkeypatch.setattr(sizes, "memory_limit", lambda: cap)
     monkeypatch.setattr(sizes, "BATCH", batch)
     monkeypatch.setattr(sizes, "BUCKET", 1.0)  # with fewer pieces, which would take long

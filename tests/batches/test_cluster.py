@@ -26,11 +26,14 @@ def part(at):
     return pd.DataFrame(rng.random((ROWS, 40))).add_prefix("v").assign(**keys).astype({"k": int})
 
 
-@pytest.mark.parametrize("is_sorted", [True, False])
-def test_a_partition_that_fills_most_of_the_cap_is_written(client, tmp_path, is_sorted):
+@pytest.mark.parametrize(("is_sorted", "is_joined"), [(True, False), (False, True), (True, True)])
+def test_a_partition_that_fills_most_of_the_cap_is_written(client, tmp_path, is_sorted, is_joined):
     frame = dd.from_map(part, range(PARTS), meta=part(0)[:0])
     with client.as_current():
-        frame = frame.sort_values(["k", "n"]) if is_sorted else frame.repartition(npartitions=1)
+        frame = frame.sort_values(["k", "n"]) if is_sorted else frame
+        if is_sorted and is_joined:  # or Dask would join the parts first
+            frame = frame.reset_index(drop=True)
+        frame = frame.repartition(npartitions=1) if is_joined else frame
         names = "{:02}.parquet".format
         options = {"compression": None, "use_dictionary": False, "row_group_size": ROWS}
         frame.to_parquet(tmp_path, write_index=False, name_function=names, **options)

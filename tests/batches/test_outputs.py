@@ -3,6 +3,7 @@
 import math
 import random
 
+import dask.dataframe as dd
 import pytest
 
 from slackwater.dask_compat.batches import parts
@@ -109,6 +110,36 @@ def test_rows_are_grouped_by_their_whole_key(monkeypatch, name, seed):
     frame, outputs = table(pick, pick.choice(SORTABLE), 4), pick.choice([1, 1, 2])
     ended = check(monkeypatch, pick, lambda: GROUPED[name](frame, outputs), 8_000)
     assert ended["_Totals"] or ended["_Kept"]
+
+
+JOINED = {
+    "totals": lambda f: f.groupby(["a", "t"])[["u", "v"]].sum(split_out=3),
+    "one key": lambda f: f.groupby("u").v.mean(split_out=3),
+    "a sort": lambda f: f.sort_values(["k", "x"]).reset_index(drop=True),
+    "an index": lambda f: f.set_index("a"),
+    "words": lambda f: f.assign(t=f.t.str.split()).explode("t"),
+}
+
+
+@seeds(1)
+@pytest.mark.parametrize("name", [*JOINED, "branches", "distinct rows", "distinct values"])
+def test_parts_are_stored_as_their_batches(monkeypatch, name, seed):
+    pick = random.Random(f"{name} {seed}")
+    frame, drops = table(pick, pick.choice(SORTABLE), 4), pick.random() < 0.3
+    count = pick.choice([1, 2])
+
+    def build():
+        if name == "branches":
+            return frame.groupby(["a", "t"])[["u", "v"]].sum(split_out=1, split_every=2)
+        if name == "distinct rows":
+            return frame.drop_duplicates(["a", "t"], split_out=1, split_every=3)
+        if name == "distinct values":
+            return frame.u.unique(split_out=1, split_every=2)
+        joined = JOINED[name](frame).repartition(npartitions=count)
+        return joined.isna() if name == "one key" else joined.reset_index(drop=drops)
+
+    monkeypatch.setattr(dd.dask_expr._expr, "optimize_blockwise_fusion", lambda expr: expr)
+    assert check(monkeypatch, pick, build, 8_000)["Streamed"]
 
 
 @seeds(12)

@@ -67,6 +67,22 @@ def test_the_first_rows(monkeypatch, tmp_path, count):
     check(monkeypatch, pick, lambda: frame.head(count, compute=False), 10_000)
 
 
+@seeds(8)
+def test_the_top_rows(monkeypatch, tmp_path, seed):
+    pick = random.Random(seed)
+    frame = one_file(tmp_path, pick, pick.choice(["Int32", "float", "bool", "time"]))
+    frame = pick.choice([frame, frame[frame.a > 9], frame.set_index("t", sort=False)])
+    count, key, how = (
+        pick.choice([1, 2, 3]),
+        pick.choice("kavx"),
+        pick.choice(["largest", "smallest"]),
+    )
+    frame, keys = pick.choice([(frame, [key]), (frame, [key]), (frame[key], [])])
+    check(
+        monkeypatch, pick, lambda: getattr(frame, "n" + how)(count, *keys), 10_000, may_unfuse=True
+    )
+
+
 @seeds(10)
 def test_a_pivot(monkeypatch, tmp_path, seed):
     pick, how = random.Random(seed), ["sum", "mean", "count", "first", "last"][seed % 5]

@@ -11,6 +11,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from slackwater.dask_compat.batches import sizes
+from slackwater.dask_compat.exchanges.totals import Total
 from tests.exchange import kinds
 
 from .programs import PRICES, STEPS, check, from_frames, program, rows, seeds
@@ -74,6 +76,43 @@ def test_a_file_that_fits_is_cut_before_it_is_split_into_words(monkeypatch, tmp_
     rows(pick := random.Random(0), 500).to_parquet(tmp_path / "0.parquet")
     ended = check(monkeypatch, pick, lambda: STEPS["words"](dd.read_parquet(tmp_path)), 250_000)
     assert ended["Spooled"] and not ended["_Parquet"]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/stored-partition-is-paged-by-every-task.md",
+)
+@pytest.mark.parametrize("method", ["describe", "cumsum"])
+def test_a_file_that_several_tasks_take_is_read_in_batches(monkeypatch, tmp_path, method):
+    rows(pick := random.Random(0), 1000).to_parquet(tmp_path / "0.parquet")
+    numbers = dd.read_parquet(tmp_path)[["a", "u", "v"]]
+    assert check(monkeypatch, pick, numbers.mean, 15_000)["_Parquet"]
+    if not check(monkeypatch, pick, getattr(numbers, method), 15_000)["_Parquet"]:
+        pytest.fail("it was read whole")
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/one-partitions-groups-must-fit.md",
+)
+def test_a_partitions_groups_need_not_fit_in_memory(monkeypatch, tmp_path):
+    keys = [f"user-{each}" for each in range(3000)]
+    pd.DataFrame({"t": keys, "k": 1, "u": 0.5}).to_parquet(tmp_path / "0.parquet")
+    run, held, cap = Total.run, [0], 30_000
+
+    def measured(*args):
+        held.append(sizes.bytes_of((totals := run(*args)).reset_index()))
+        return totals
+
+    def build():
+        return dd.read_parquet(tmp_path).groupby(["t", "k"]).agg({"u": "sum"})
+
+    monkeypatch.setattr(Total, "run", measured)
+    assert check(monkeypatch, random.Random(0), build, cap)["_Parquet"]
+    if max(held) > cap:
+        pytest.fail("all of its groups were in memory at once")
 
 
 @seeds(10)

@@ -15,6 +15,7 @@ SCRIPTS = sorted(each.stem for each in CHECKOUT.glob("benchmarks/*.py") if MAIN 
 
 # The arguments of each of its processes, and statements that shrink what no option does.
 TINY = {
+    "actors": ("--calls 3", ""),
     "arrays": ("differences monthly", "SHAPE = 720, 4, 4"),
     "audit_spikes": ("30", "SPIKES = 1"),
     "boosting": (

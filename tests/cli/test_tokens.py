@@ -121,4 +121,5 @@ def test_a_local_cluster_with_no_worker_follows_the_change(fleet):
         assert cluster.token == new
         cluster.scale(1)
         with Client(cluster, set_as_default=False) as client:
+            assert cluster.dashboard_link == client.dashboard_link
             assert client.submit(abs, -1).result(120) == 1

@@ -4,6 +4,7 @@ Each case is a generator. It yields the step of a parent task, then acts between
 and after a second `yield` checks what is left. All cases share one cluster and one lost worker.
 """
 
+import re
 import shutil
 import sqlite3
 import subprocess
@@ -42,7 +43,13 @@ def failures_of_second_runs(fleet, cases):
     errors = {name: client.submit(len, each).exception(120) for name, each in futures.items()}
     for each in going:
         next(each, None)
-    return {name: type(error) for name, error in errors.items() if error}
+    return {name: kind_of(error) for name, error in errors.items() if error}
+
+
+def kind_of(error):
+    """With the name of what the replay raised, if that is the cause."""
+    raised = re.search(r"left out, and raised (?:\w+\.)*(\w+)", str(error))
+    return (type(error), raised[1]) if raised else type(error)
 
 
 def frame():
@@ -141,8 +148,8 @@ def test_a_parent_is_replayed_with_its_children_unless_they_are_dasks_writers(fl
     replayed = [rewrite, grandchild, added_to, own_client, cached]
     failing = dict.fromkeys([csv, parquet, zarr, new_table], DataLost)
     # A replay's new files are its own process's, so these can't pass theirs on.
-    failing |= dict.fromkeys([scratch, handover, siblings, merged], FileNotFoundError)
-    failing[filled_database] = sqlite3.OperationalError
+    failing |= dict.fromkeys([scratch, handover, siblings, merged], (DataLost, "FileNotFoundError"))
+    failing[filled_database] = DataLost, "OperationalError"
     failures = failures_of_second_runs(fleet, [*replayed, *failing])
     assert failures == {case.__name__: error for case, error in failing.items()}
 

@@ -15,6 +15,7 @@ from slackwater import (
     ClusterError,
     Event,
     KilledWorker,
+    LimitExceeded,
     TeardownError,
     WorkerPlugin,
     get_worker,
@@ -194,6 +195,18 @@ def test_a_call_is_answered_while_a_task_runs(fleet):
         (folder / "told").touch()
     running.result(60)
     assert answered
+
+
+def test_a_call_that_a_task_keeps_waiting_fails_and_names_the_plugin(fleet):
+    client = fleet.start(1, slots=2)
+    client.register_plugin(Rows(fleet.folder, scope=None))
+    os.mkfifo(pipe := fleet.folder / "pipe")
+    running = client.submit(lambda: (pipe.read_text(), add("a")))
+    with pipe.open("w"), pytest.raises(LimitExceeded, match=r"plugin rows.*waiting.*scope"):
+        client.run(int)
+    running.result(60)
+    client.unregister_worker_plugin("rows")
+    assert noted(fleet.folder, "rows") == ["a"]
 
 
 def test_a_replay_adds_no_row(fleet):

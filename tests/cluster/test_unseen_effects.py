@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import dask
 import pytest
 
-from slackwater import ResultDiverged, wait
+from slackwater import DataLost, ResultDiverged, wait
 from slackwater.core.scheduler.tasks.descent import NOTHING
 from slackwater.serialization import serialize_result
 from tests.deploy.processes import eventually
@@ -70,7 +70,7 @@ def test_a_second_run_that_lacks_a_download_names_the_way_out(fleet, is_repeatab
     if is_repeatable:
         assert size.result(60) == 500_000
     else:
-        with pytest.raises(FileNotFoundError, match=r"ran again.*repeatable=True"):
+        with pytest.raises(DataLost, match=r"run again.*FileNotFoundError.*repeatable=True"):
             size.result(60)
 
 

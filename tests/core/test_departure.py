@@ -83,6 +83,42 @@ def test_sigterm_waits_for_a_long_task_and_saves_results_meanwhile(then):
     assert node.take(effects.Exit)[0].killed == 0
 
 
+def store_a_part(node, copies, turn):
+    node.tell(events.PartStored(copies[0].key, turn))
+
+
+def hand_one_over(node, copies, turn):
+    node.tell(link.Free([(copies[turn].key, copies[turn].number)]))
+
+
+def store_a_part_again(node, copies, _):
+    store_a_part(node, copies, 0)
+
+
+@pytest.mark.parametrize(
+    ("signal", "settings", "step", "seconds"),
+    [
+        (events.Signal.TERMINATED, {}, store_a_part, 4 * 25 + 60),
+        (events.Signal.TERMINATED, {}, hand_one_over, 4 * 25 + 60),
+        (events.Signal.TERMINATED, {}, store_a_part_again, 25 + 60),
+        (events.Signal.TERMINATED, {"drain_timeout": 60}, store_a_part, 60),
+        (events.Signal.DISMISSED, {}, store_a_part, 60),
+    ],
+)
+def test_sigterm_waits_for_as_long_as_the_handover_advances(signal, settings, step, seconds):
+    node = Node(**settings)
+    copies = [node.acquire(MIB) for _ in range(5)]
+    for copy in copies:
+        node.spill(copy)
+    node.tell(signal)
+    waited = 0
+    while not node.take(effects.Exit):
+        node.wait(1)
+        if (waited := waited + 1) in (25, 50, 75, 100):
+            step(node, copies, waited // 25 - 1)
+    assert seconds <= waited <= seconds + 1
+
+
 def test_sigusr1_ends_the_wait_for_a_task():
     node = Busy(slots=1)
     node.run(1)

@@ -4,10 +4,11 @@ import pytest
 from core.graph_rig import Rig, copy_of, holders, sent, state
 from msgspec.structs import replace
 
+from slackwater.core.replicas.tuning import RECEIVERS, TREE_BYTES
 from slackwater.core.scheduler.base.tuning import FAILED_RELAY_SECONDS, RETURN_SECONDS
 from slackwater.protocol.base import Cause
 from slackwater.protocol.clients import Collected
-from slackwater.protocol.workers import Damaged, Fetched
+from slackwater.protocol.workers import Damaged, Fetched, Locate, Source
 
 FIRST, SECOND = 111, 222  # two generations' checksums
 
@@ -261,3 +262,50 @@ def test_an_earlier_holder_is_waited_for_when_the_last_is_gone(second_run):
     assert state(model) == "missing"
     rig.join("a", holding=[original])
     assert (holders(model), model.error) == ({"a"}, None)
+
+
+def test_a_broadcast_ends_with_a_result_that_is_released_while_it_is_made_again():
+    rig = Rig("a")
+    rig.finish(model := rig.submit(), size=TREE_BYTES)
+    receiver = rig.join("b")
+    readers = [rig.submit(model, on="b") for _ in range(RECEIVERS + 1)]
+    fail_to_read(rig, model, FAILED_RELAY_SECONDS)
+    rig.say(receiver, Locate(key := model.key, model.checksum))
+    assert not model.ready and sent(receiver, Source)[-1].turn
+    for each in (*readers, model):
+        rig.cancel(each)
+        rig.release(each)
+    rig.pass_time(1)
+    assert rig.cluster.result(key) is None
+    rig.kill("b")  # which ends its fetch
+    assert not receiver.incoming
+
+
+def held_results_of_a_sample():
+    """The sample and the model are on a, and the score on b."""
+    rig = Rig("a")
+    sample = rig.made(checksum=FIRST)
+    model = rig.made(sample)
+    rig.join("b")
+    return rig, sample, model, rig.made(sample, on="b")
+
+
+def test_a_copy_that_is_out_of_reach_stands_though_its_input_writes_and_differs():
+    rig, sample, model, score = held_results_of_a_sample()
+    rig.release(sample)
+    fail_to_read(rig, model, FAILED_RELAY_SECONDS)
+    assert not model.ready
+    rig.finish(sample, SECOND, had_effect=True)
+    assert (model.ready, model.error, holders(model)) == (True, None, {"a"})
+    assert (score.ready, score.error) == (True, None)
+
+
+def test_so_does_what_was_made_only_from_results_that_stand():
+    rig, sample, model, score = held_results_of_a_sample()
+    inner, mixed = rig.made(score, on="b"), rig.made(score, sample, on="b")
+    after_inner, after_mixed = rig.submit(inner, on="c"), rig.submit(mixed, on="c")
+    rig.release(sample, inner, mixed)
+    fail_to_read(rig, model, FAILED_RELAY_SECONDS)
+    rig.finish(sample, SECOND, had_effect=True)
+    assert (inner.ready, inner.error, after_inner.error) == (True, None, None)
+    assert after_mixed.error.cause is Cause.DIVERGED

@@ -287,6 +287,18 @@ def test_exchanges_are_measured_a_few_at_a_time_but_none_waits_for_a_silent_hold
     assert second.ready and [each.exchange for each in sent(holder, MeasureSections)] == [third.key]
 
 
+def test_no_more_are_measured_while_the_answers_queue(monkeypatch):
+    monkeypatch.setattr(exchanges, "MEASURED_AT_ONCE", 3)
+    rig = Exchange(is_measured=False)
+    holder = rig.cluster.workers["a"]
+    later = rig.submit(rig.made(on="a"), sections=[0, 1, 2])
+    rig.cluster.unread = 1.0  # and one holder has answered in this cycle
+    rig.pass_time(0.25)
+    assert not sent(holder, MeasureSections)
+    rig.pass_time(0.25)  # with no answer, so the rest may be silent
+    assert [each.exchange for each in sent(holder, MeasureSections)] == [later.key]
+
+
 @pytest.mark.parametrize("seed", range(20))
 def test_the_filled_sections_are_those_with_any_size(seed):
     choices = [1, 256, 1 << 24, 1 << 56, *[0] * (seed % 2)]

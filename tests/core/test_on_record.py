@@ -121,3 +121,41 @@ def test_a_task_that_the_journal_lost_runs_once_however_late_its_client_is(optio
     desk.wait(20)
     desk.client(1, sent=1).submit(options=options)
     assert [run.key for run in desk.heard("a", workers.Run)] == [key]
+
+
+def test_an_actors_call_is_told_before_its_end_is_on_record_and_still_runs_once():
+    desk, call = Desk(), clients.Options(once=True, is_call=True)
+    desk.worker("a")
+    client = desk.client(1)
+    first = client.submit(options=call)
+    second = client.submit([first], options=call)
+    desk.wait(1)
+    desk.syncing = False
+    finish(desk, first)
+    client.say(clients.Collect(1, [first]))
+    desk.wait(1)
+    assert heard(client) == ([first], 1)
+    assert [run.key for run in desk.heard("a", workers.Run)] == [first]  # no start is on record
+
+    lost = desk.restarted()
+    lost.worker("b", process=2)
+    client = lost.client(1, sent=2)
+    client.say(clients.Want(3, [first, second]))
+    lost.wait(120)
+    assert not lost.heard("b", workers.Run)
+    assert {key for each in client.heard(clients.Failed) for key in each.keys} == {first, second}
+
+
+def test_an_actors_call_is_sent_after_one_write_and_not_before():
+    desk = Desk()
+    desk.worker("a")
+    client = desk.client(1)
+    desk.wait(1)
+    desk.syncing, written = False, desk.cluster.history.written
+    key = client.submit(options=clients.Options(once=True, is_call=True))
+    assert key in desk.cluster.begun and desk.cluster.history.taken == written + 1
+    desk.wait(1)
+    assert not desk.heard("a", workers.Run)
+    desk.syncing = True
+    desk.wait(1)
+    assert [run.key for run in desk.heard("a", workers.Run)] == [key]

@@ -13,7 +13,7 @@ from slackwater.core.worker.paging import COARSE, LEAST_WINDOW, MOST_CAPS, THRAS
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Options
 from slackwater.protocol.memory import NeedMemory, Paged, Window
-from slackwater.protocol.slots import NeedDisk, Secede
+from slackwater.protocol.slots import InputsCopied, NeedDisk, Secede
 from slackwater.protocol.tasks import Done, Erred, Outgrown, Run
 from tests.core.desk import Desk
 from tests.core.test_admission import Busy
@@ -81,6 +81,18 @@ def test_paged_tasks_share_the_worker():
     node.pass_time(1)
     first, second = node.window(0).size, node.window(1).size
     assert min(first, second) > 400 * MIB and first + second < 1000 * MIB
+
+
+def test_the_window_takes_the_place_of_an_input_that_its_task_has_let_go_of():
+    node = Pages()
+    node.run(1, inputs=[node.acquire(400 * MIB, key=9)])
+    node.outgrows(had_effect=True)
+    assert node.window().size < 600 * MIB
+    node.says(0, InputsCopied())
+    for _ in range(3):
+        node.pass_time(1)
+        node.finish_writes()
+    assert node.window().size > 850 * MIB
 
 
 def test_faults_are_made_small_only_while_large_ones_are_wasted():

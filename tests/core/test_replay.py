@@ -10,7 +10,7 @@ from core.desk import Desk, FollowedDesk
 from slackwater.core.scheduler.base import events
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.tasks.batches import Batches
-from slackwater.core.state import facts
+from slackwater.core.state.built_on import BuiltOn
 from slackwater.protocol.base import Cause
 from slackwater.protocol.clients import Options, Retry
 from slackwater.protocol.tasks import Done, Run
@@ -92,7 +92,7 @@ def test_tasks_whose_facts_cannot_be_read_do_not_run_and_their_copies_are_used(m
     reports = [Done(spec.key, 1, 1 << 20, 7, 0, 0.1, had_effect=True) for spec in (lost, held)]
     desk.handle(events.WorkerSpoke("a", reports))
     desk.wait(1)
-    monkeypatch.setattr(facts, "note_built_on", fail)
+    monkeypatch.setattr(BuiltOn, "note", fail)
     (desk := desk.restarted()).client(1)
     desk.worker("a", inventory=[Held(held.key, 1, 1 << 20, 7, 0, False)])
     desk.wait(40)

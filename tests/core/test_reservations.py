@@ -246,3 +246,32 @@ def test_a_gang_that_can_never_fit_does_not_wait_for_a_resource_that_it_does_not
     ranks = gang(rig, "a", "a")
     rig.pass_time(GANG_SECONDS + 1)
     assert all("all at once" in each.error.text for each in ranks)
+
+
+def test_a_task_with_several_slots_keeps_others_off_them():
+    rig = Rig()
+    worker = rig.join("a", slots=4)
+    worker.all_slots = 4
+    rig.engine.membership.fit_slots(worker)
+    first, second = (rig.submit(resources={"slots": 3}) for _ in range(2))
+    assert (where(first), state(second), worker.slots) == ("a", "reserving", 2)
+    rig.finish(first)
+    assert (where(second), worker.slots) == ("a", 2)
+    rig.finish(second)
+    assert worker.slots == rig.cluster.slots == 4
+
+
+@pytest.mark.parametrize("slots", [1, 4])
+def test_a_task_that_waits_for_its_child_gives_up_all_its_slots(slots):
+    rig = Rig()
+    worker = rig.join("a", slots=4)
+    worker.all_slots = 4
+    rig.engine.membership.fit_slots(worker)
+    parent, child = rig.submit(resources={"slots": slots}), rig.submit(resources={"slots": 4})
+    assert state(child) == "reserving"
+    rig.say(worker, Seceded(parent.key))
+    assert (where(child), worker.slots) == ("a", 1)
+    rig.finish(child)
+    assert worker.slots == 4
+    rig.finish(parent)
+    assert worker.slots == rig.cluster.slots == 4

@@ -244,3 +244,20 @@ def test_it_runs_what_that_task_is_made_from_and_no_other_of_that_clients(option
     desk.wait(1)
     sent = [each.key for each in desk.heard("a", workers.Run)]
     assert sent[-1] == child and unwanted not in sent
+
+
+def test_the_last_worker_retires_though_a_release_is_slow_to_reach_the_disk():
+    desk = Desk()
+    desk.worker("a")
+    ann = desk.client(1)
+    key = ann.submit()
+    desk.handle(WorkerSpoke("a", [workers.Done(key, 1, 9_000, 5, basis_of([]), 0.1)]))
+    desk.wait(1)
+    desk.syncing = False
+    ann.change(Release, [key])
+    ann.pose("retire", workers=["a"])
+    desk.wait(2)
+    assert desk.cluster.workers["a"].retiring
+    desk.syncing = True
+    desk.wait(1)
+    assert desk.heard("a", workers.Stop)

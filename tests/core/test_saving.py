@@ -3,8 +3,8 @@
 import pytest
 from core.desk import Desk
 
-from slackwater.config.limits import MIB
-from slackwater.core.scheduler.base.events import Copied, WorkerSpoke
+from slackwater.config.limits import GIB, MIB
+from slackwater.core.scheduler.base.events import Copied, DiskState, WorkerSpoke
 from slackwater.core.scheduler.tasks import saving
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Cause, basis_of
@@ -102,12 +102,13 @@ def test_a_task_whose_input_was_released_fails_and_stays_failed():
         assert each.cluster.result(follower).error.cause is Cause.LOST
 
 
-def tasks_after_a_long_loop(monkeypatch, size, is_held=True):
+def tasks_after_a_long_loop(monkeypatch, size, is_held=True, rounds=60, free=1 << 62):
     """Of two chunks, whose lineages have nothing in common."""
     monkeypatch.setattr(saving, "LONG_LINEAGE", 110)
     loop = Loop(size)
+    loop.desk.handle(DiskState(free, "", ""))
     chunks = [loop.latest, loop.made()]
-    for _ in range(60):
+    for _ in range(rounds):
         earlier, chunks = chunks, list(map(loop.made, chunks))
         for key in earlier:
             loop.desk.cluster.result(key).watched = is_held
@@ -125,6 +126,15 @@ def test_a_long_graph_is_no_loop(monkeypatch):
     assert tasks_after_a_long_loop(monkeypatch, 100 * MIB, is_held=False) == 122
 
 
+@pytest.mark.parametrize(("rounds", "left"), [(200, 402), (240, 2)])
+def test_a_loop_of_large_results_is_cut_once_it_is_as_much_longer(monkeypatch, rounds, left):
+    assert tasks_after_a_long_loop(monkeypatch, 2 * GIB, rounds=rounds) == left
+
+
+def test_a_loop_takes_no_more_than_a_quarter_of_the_state_folders_room(monkeypatch):
+    assert tasks_after_a_long_loop(monkeypatch, 2 * GIB, rounds=240, free=15 * GIB) == 482
+
+
 @pytest.mark.xfail(strict=True, reason="journal/bugs/large-loop-keeps-every-task.md")
-def test_a_long_loop_of_large_results_is_cut(monkeypatch):
-    assert tasks_after_a_long_loop(monkeypatch, 2048 * MIB) < 110
+def test_a_long_loop_of_results_that_the_state_folder_cannot_hold_is_cut(monkeypatch):
+    assert tasks_after_a_long_loop(monkeypatch, 2 * GIB, rounds=240, free=GIB) < 110

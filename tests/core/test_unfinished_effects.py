@@ -104,7 +104,6 @@ def test_one_in_turn_may_have_all_that_is_free():
     assert acts_and_grows(node, 0, free // MIB - 1)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/writers-that-meet-wait-in-turn.md")
 def test_those_behind_one_that_rests_wait_only_once_in_all():
     node = after_a_large_one(slots=6)
     for key in range(2, 8):
@@ -114,6 +113,21 @@ def test_those_behind_one_that_rests_wait_only_once_in_all():
     for _ in range(round(1.5 * MOST_WAIT_SECONDS)):
         node.now += 1
         node.says(0)
+    assert all(node.has(slot, 140) for slot in range(6))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/writers-that-meet-wait-in-turn.md"
+)
+@pytest.mark.parametrize("make", [Busy, after_a_large_one])
+def test_tasks_that_fit_together_do_not_wait(make):
+    node = make(slots=6)
+    for key in range(2, 8):
+        node.run(key)
+    for slot in range(6):
+        acts_and_grows(node, slot, 140)
+    node.now += 1
+    node.says(0)
     assert all(node.has(slot, 140) for slot in range(6))
 
 

@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import sys
 from pathlib import Path
 
 import dask.config
@@ -56,6 +57,22 @@ def test_results_outlast_scaling_down_and_a_walltime(jobs):
         assert client.gather(client.map(bytes, futures)) == seen
         assert client.ask("status")["totals"]["tasks_recomputed"] == 0
     eventually(lambda: not [*spill.glob("slackwater-scratch-*"), *shared.iterdir()], 60)
+
+
+@pytest.mark.parametrize("has_file", [False, True])
+def test_a_job_that_follows_a_change_of_the_token_joins(jobs, has_file):
+    folder = str(jobs / "shared") if has_file else None
+    with SLURMCluster(**SMALL | {"processes": 1}, shared_temp_directory=folder) as cluster:
+        for step in "change", "finish":
+            command = [sys.executable, "-m", "slackwater", "token", step, "--timeout=60"]
+            command.append(f"--address={cluster.scheduler_address}")
+            subprocess.run(
+                command, env=os.environ | {"SLACKWATER_TOKEN": cluster.token}, check=True
+            )
+        cluster.scale(1)
+        with Client(cluster, set_as_default=False) as client:
+            assert client.submit(abs, -1).result(120) == 1
+    assert not list(jobs.glob("shared/*"))
 
 
 def test_it_adapts_in_whole_jobs_and_cancels_queued_ones_first(jobs):

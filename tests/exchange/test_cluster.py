@@ -108,7 +108,7 @@ def test_an_exchange_that_the_disks_cannot_hold_fails_before_they_fill(monkeypat
         n_workers=1, threads_per_worker=1, memory_limit="160MiB", spill_limit="300MiB"
     )
     with cluster, Client(cluster, set_as_default=False) as client:
-        with pytest.raises(ClusterFull, match=r"exchange of about 8,0\d\d MiB"):
+        with pytest.raises(ClusterFull, match=r"shuffle of about 8,0\d\d MiB"):
             client.get(graph, [("x", at) for at in range(4)])
         assert client.submit(abs, -1).result() == 1
 

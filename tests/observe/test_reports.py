@@ -144,12 +144,12 @@ def test_status_report_and_explain_agree_on_what_an_exchange_moved_and_spilled(a
     report = ana.report()
     assert report["slot_time"]["copies"] + report["slot_time"]["disk"] > 0
     exchanged = size_text(sum(group["bytes_exchanged"] for group in report["groups"]))
-    assert f"{exchanged} exchanged" in str(report) and exchanged in report._repr_html_()
+    assert f"{exchanged} shuffled" in str(report) and exchanged in report._repr_html_()
     assert json.loads(say("report", report["job"]["id"], "--json")).keys() == report.keys()
-    assert " exchanged" in say("status")
+    assert " shuffled" in say("status")
     exchange = ana.ask("explain", name="exchange", partial=True)[0]["name"]
-    assert "An exchange of 769 MiB" in say("explain", exchange) and array is not None
-    assert "An exchange of 769 MiB" in say("explain", f"{exchange}[3]")  # as a decision names it
+    assert "A shuffle of 769 MiB" in say("explain", exchange) and array is not None
+    assert "A shuffle of 769 MiB" in say("explain", f"{exchange}[3]")  # as a decision names it
 
 
 def test_a_map_is_a_job_and_so_is_a_run_of_submits_until_one_fails(ana):

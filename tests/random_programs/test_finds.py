@@ -116,3 +116,27 @@ def test_a_sort_of_sorted_rows_keeps_their_range(ascending, monkeypatch):
         )
 
     assert programs.check(monkeypatch, random.Random(0), build, cap=30_000)["_Sorted"]
+
+
+def test_a_keys_categories_keep_their_order_in_a_count_of_distinct_values(tmp_path, monkeypatch):
+    keys = pd.Categorical([1, 0, 2] * 300)
+    flags = pd.array([True, None, False, True] * 225, "boolean")
+    pd.DataFrame({"j": keys, "b": flags, "x": np.arange(900.0)}).to_parquet(tmp_path / "a.parquet")
+
+    def build():
+        groups = dd.read_parquet(tmp_path).groupby(["j", "b"], observed=True)
+        return groups.x.nunique().to_frame("n").reset_index()
+
+    programs.check(monkeypatch, random.Random(0), build, cap=15_000)
+
+
+@pytest.mark.parametrize("index", [None, "j"])
+@pytest.mark.parametrize("keys", [[1, 0, 2], ["b", "a", "c"]])
+def test_categories_that_are_asked_for_keep_the_order_of_rows(keys, index, tmp_path, monkeypatch):
+    counts = pd.array([1, None, 3] * 600, "Int64")
+    pd.DataFrame({"j": keys * 600, "n": counts, "x": 1.0}).to_parquet(tmp_path / "a.parquet")
+
+    def build():
+        return dd.read_parquet(tmp_path, categories=["j"], index=index).dropna()
+
+    programs.check(monkeypatch, random.Random(0), build, cap=15_000)

@@ -6,12 +6,15 @@ import os
 import dask
 import dask.array as da
 import dask.dataframe as dd
+import numpy as np
 import pandas as pd
 import pytest
+from dask.dataframe.dask_expr import _shuffle
 
 from slackwater import wait
 from tests.cluster.fleet import Fleet
 from tests.deploy.processes import eventually
+from tests.libraries.s3 import S3
 
 
 @pytest.fixture(scope="module")
@@ -91,6 +94,72 @@ def test_a_changed_day_runs_again_and_no_other(connect, runs, tmp_path):
     os.remove(tmp_path / "00.parquet")
     write(20, 20)
     assert night(lambda v: v.sum())[0] == 1
+
+
+def test_readers_of_s3_read_a_changed_object_again_and_a_plain_url_always(connect, runs):
+    system = pytest.importorskip("s3fs").S3FileSystem
+    with S3() as s3:
+        client, system = connect(), system(**s3.options)
+
+        def write(day, value):
+            frame = pd.DataFrame({"v": [value]})
+            system.pipe(f"bucket/csv/{day}", frame.to_csv(index=False).encode())
+            system.pipe(f"bucket/json/{day}", frame.to_json(orient="records", lines=True).encode())
+            system.pipe(f"bucket/parquet/{day}.parquet", frame.to_parquet())
+
+        def night(kind, *given):
+            with dask.config.set(scheduler=client):
+                read = getattr(dd, f"read_{kind}")(
+                    f"s3://bucket/{kind}/*", storage_options=s3.options
+                )
+                with dask.annotate(cache=True):
+                    frame = read.map_partitions(lambda e, *_: note(e), *given, meta={"v": "i8"})
+                return frame.v.sum().compute(), runs.take()
+
+        note, kinds = runs.note, ["csv", "json", "parquet"]
+        for day in range(5):
+            write(day, 1)
+        assert [night(kind) for kind in kinds] == [(5, 5)] * 3
+        write(3, 10)
+        assert [night(kind) for kind in kinds] == [(14, 1)] * 3
+        assert [night("csv", "s3://bucket/rates") for _ in range(2)] == [(14, 5)] * 2
+        assert "plain URL" in str(client.report()["cache"])
+
+
+def doubled(value):
+    return value * 2
+
+
+def made(day, columns=("k", "v", "w")):
+    random = np.random.default_rng(day)
+    frame = pd.DataFrame({each: random.integers(0, 40, 300) for each in "kvw"})
+    return frame[list(columns or "kvw")]
+
+
+STEPS = {
+    "map_partitions": lambda frame: frame.map_partitions(doubled),
+    "a column's map": lambda frame: frame.assign(k=frame.k.map(doubled, meta=("k", "i8"))),
+    "from_map": lambda frame: dd.from_map(made, range(6), meta=frame._meta),
+    "persisted": lambda frame: frame.map_partitions(doubled).persist(),
+}
+
+
+@pytest.mark.parametrize("step", STEPS)
+def test_a_cached_step_changes_no_row_and_no_order_of_equal_keys(connect, tmp_path, step):
+    for day in range(6):
+        made(day).to_parquet(tmp_path / f"{day}.parquet", index=False)
+
+    def answer(scheduler, **annotations):
+        _shuffle.divisions_lru.clear()
+        with dask.config.set({"scheduler": scheduler, "dataframe.shuffle.method": "tasks"}):
+            with dask.annotate(**annotations):
+                frame = STEPS[step](dd.read_parquet(tmp_path))
+            indexed = frame[frame.v > 3].set_index("k").v
+            return frame.compute().values.tolist(), indexed.divisions, indexed.compute().tolist()
+
+    client, expected = connect(), answer("sync")
+    assert answer(client, cache=True) == answer(client, cache=True) == expected
+    assert step == "persisted" or "from the cache" in client.report()["cache"]
 
 
 def test_an_edited_module_or_an_argument_file_is_noticed(connect, tmp_path, monkeypatch):

@@ -3,6 +3,7 @@
 import itertools
 import os
 import random
+from datetime import UTC, datetime, timedelta
 from functools import partial
 from operator import add, mul, sub
 from pathlib import Path
@@ -15,12 +16,15 @@ import pandas as pd
 import pytest
 from dask.core import flatten
 from dask.task_spec import Task, TaskRef
+from fsspec.implementations.dirfs import DirFileSystem
 
 from slackwater.client.recall.files import FileNotes, Files
 from slackwater.client.recall.modules import Modules
 from slackwater.client.recall.names import Namer
+from slackwater.dask_compat.reading.blocks import ListedFile
 from slackwater.graph import compile_graph
 from slackwater.graph.batch import NOTE_VALUE
+from slackwater.protocol.tasks import UNSEEN_FILES, path_digest
 from tests.libraries.s3 import S3
 
 MODULES = Modules({})
@@ -137,23 +141,109 @@ def test_an_object_is_looked_up_only_through_a_file_system_that_its_task_is_give
             assert name(*arguments) != before
         assert listed == {"bucket/tables"}
         s3.before = lambda *request: asked.append(request)
-        assert name(url, options) == name(url, options)
+        assert name(url, options) != name(url, options)
         assert not asked
 
 
-def test_a_file_keeps_its_first_version_only_if_a_task_may_have_made_it_or_added_to_it(tmp_path):
-    paths = {each: tmp_path / each for each in ("same", "made", "grown", "removed", "rewritten")}
+def name_of(*arguments):
+    return names_of({"x": Task("x", describe, *arguments)}, ["x"])
+
+
+@pytest.mark.parametrize(
+    "given",
+    [
+        *(str, os.fsencode, "simplecache::".__add__, lambda url: url.replace("s3", "https")),
+        lambda url: lambda: url,
+        lambda url: {"tables": [url]},
+        lambda url: np.array([url]),
+        lambda url: pd.Series([url], dtype="string[pyarrow]"),
+        lambda url: (url, fsspec.filesystem("file")),
+        lambda url: (url, fsspec.open(__file__)),
+    ],
+)
+def test_a_plain_url_is_never_taken_for_unchanged(given):
+    argument = given("s3://bucket/rates")
+    assert name_of(argument) != name_of(argument)
+
+
+@pytest.mark.parametrize("text", ["postgresql://host/base", "see s3://bucket/key", "s3://"])
+def test_text_that_is_no_files_url_keeps_its_name(text):
+    assert name_of(text) == name_of(text)
+
+
+def test_a_folder_or_a_pattern_counts_on_s3_and_beside_a_reader(tmp_path):
+    s3fs = pytest.importorskip("s3fs")
+    with S3() as s3:
+        system = s3fs.S3FileSystem(**s3.options)
+        for number, url in enumerate(["bucket/all", "s3://bucket/all/", "s3://bucket/all/*/1"]):
+            system.pipe("bucket/all/may/1", b"old")
+            before = name_of(system, url)
+            assert name_of(system, url) == before
+            system.pipe("bucket/all/may/1", bytes([number]))
+            assert name_of(system, url) != before
+    before = name_of(fsspec.open(__file__), str(tmp_path))
+    (tmp_path / "new").write_text("rates")
+    assert name_of(fsspec.open(__file__), str(tmp_path)) != before
+
+
+def test_a_file_system_counts_beside_a_listed_reader_and_under_a_folder():
+    s3fs = pytest.importorskip("s3fs")
+    from pyarrow.fs import LocalFileSystem, SubTreeFileSystem
+
+    with S3() as s3:
+        system = s3fs.S3FileSystem(**s3.options)
+        read = ListedFile(system, "bucket/day", 1, "tag")
+        folder = DirFileSystem("bucket/in", target_protocol="s3", target_options=s3.options)
+        for number, given in enumerate([(read, system, "bucket/in/rates"), (folder, "rates")]):
+            system.pipe("bucket/in/rates", b"old")
+            before = name_of(*given)
+            assert name_of(*given) == before
+            system.pipe("bucket/in/rates", bytes([number]))
+            assert name_of(*given) != before
+    arrows = SubTreeFileSystem("/tables", LocalFileSystem())
+    assert name_of(arrows, "rates") != name_of(arrows, "rates")
+
+
+class Vault(fsspec.AbstractFileSystem):
+    protocol, asked = "vault", []
+
+    def ls(self, path, **_):
+        self.asked.append(path)
+        return [{"name": "tables/rates", "type": "file", "size": 1, "mtime": 1}]
+
+
+@pytest.mark.parametrize("minutes", [0, 16])
+def test_a_time_in_seconds_is_a_version_only_once_it_is_well_past(minutes, monkeypatch):
+    made = datetime.now(UTC) - timedelta(minutes=minutes)
+    listing = [{"name": "tables/rates", "type": "file", "size": 1, "mtime": made}]
+    monkeypatch.setattr(Vault, "ls", lambda *_, **__: listing)
+    assert (name_of(Vault(), "tables/rates") == name_of(Vault(), "tables/rates")) == bool(minutes)
+
+
+def test_no_option_of_a_file_system_is_looked_up():
+    system = Vault(secret="half/of/secret", more={"hosts": ["https://vault.invalid/v1"]})
+    assert name_of(system, "tables/rates") == name_of(system, "tables/rates")
+    assert set(Vault.asked) == {"tables"}
+
+
+@pytest.mark.parametrize("writer", ["a task", "another", "unknown"])
+def test_a_changed_file_keeps_its_first_version_unless_no_task_wrote_it(tmp_path, writer):
+    (folder := tmp_path / "real").mkdir()
+    (tmp_path / "link").symlink_to(folder)
+    changed = {"made", "grown", "removed", "rewritten"}
+    paths = {each: tmp_path / "link" / each for each in ("same", *changed)}
     for name in paths.keys() - {"made"}:
         paths[name].write_text("first")
-    first = FileNotes(b"", 0.0)
+    first = FileNotes(b"", b"", 0.0)
     before = {name: first.version(str(path), False) for name, path in paths.items()}
     paths["made"].write_text("new")
     paths["grown"].write_text("first and more")
     paths["removed"].unlink()
     paths["rewritten"].write_text("other and more")
-    second = FileNotes(first.take_new(), 0.0)
-    changed = [
-        name for name, path in paths.items() if second.version(str(path), False) != before[name]
-    ]
-    assert changed == ["rewritten"]
-    assert second.doubted == {str(paths[each]) for each in ("made", "grown", "removed")}
+    own = b"".join(path_digest(bytes(folder / each)) for each in changed)
+    written = {"a task": own, "another": b"", "unknown": UNSEEN_FILES}[writer]
+    second = FileNotes(first.take_new(), written, 0.0)
+    renamed = {each for each in paths if second.version(str(paths[each]), False) != before[each]}
+    assert renamed == (changed if writer == "another" else set())
+    assert second.doubted == {str(paths[each]) for each in changed - renamed}
+    assert {second.is_tasks_work(str(paths[each])) for each in changed} == {writer == "a task"}

@@ -232,3 +232,20 @@ def test_with_a_store_the_oldest_go_past_the_limit_and_the_rest_as_they_expire()
     assert set(desk.cluster.tasks) == set(keys[1:])
     desk.wait(5)
     assert not desk.cluster.tasks
+
+
+def test_a_removal_undoes_a_task_that_was_still_on_its_way(desk):
+    script, driver, first = running_script(desk)
+    earlier = submit(first, "a", script=script, run=1)
+    do(driver, steps.Undone(script, RUNNER, 1, [earlier + 1]))
+    late, stands = (submit(first, each, script=script, run=1) for each in "bc")
+    assert late == earlier + 1
+    for key in earlier, late, stands:
+        finish(desk, key, b"x", had_effect=True)
+    first.say(clients.Goodbye())
+    next_run(desk, script)
+    second = desk.client(31, ticket=TASK_TICKET + 10)
+    assert found(second, name("b"), name("c"), script=script, run=2) == [
+        (0, Finding.NEW),
+        (stands, Finding.HAD_EFFECT),
+    ]

@@ -1,12 +1,14 @@
 """A script that starts again takes over what its earlier run did, and nothing else."""
 
 import os
+import sqlite3
 import textwrap
+from contextlib import closing
 
 import pytest
 
 PREAMBLE = """
-import dataclasses, os, pathlib, shutil, signal, sys
+import contextlib, dataclasses, os, pathlib, shutil, signal, sys
 import dask, slackwater
 
 FOLDER = pathlib.Path(sys.argv[1])
@@ -179,11 +181,6 @@ def test_a_folder_that_is_written_and_read_in_turns_is_written_again(night):
     )
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/restarted-writer-misses-a-grown-input.md",
-)
 def test_a_task_with_effects_runs_again_if_its_input_has_grown(night):
     night(
         """
@@ -195,25 +192,177 @@ def test_a_task_with_effects_runs_again_if_its_input_has_grown(night):
     )
 
 
-def test_a_run_says_once_which_grown_files_it_takes_for_its_tasks_work(night, tmp_path):
-    for name in "log", "input", "same":
-        (tmp_path / name).write_text("head ")
+def test_so_it_does_if_a_task_has_only_opened_that_input_or_changed_its_folder(night, tmp_path):
+    (tmp_path / "input").write_text("head ")
     night(
         """
-        import contextlib, io
+        def copy(path):
+            path.open("a").close(), path.parent.chmod(0o775)
+            shutil.copy(path, path.with_name("copy"))
 
-        with contextlib.redirect_stderr(said := io.StringIO()):
-            for row in 1, 2:
-                client.submit(append, FOLDER / "log", row).result()
-            for name in "input", "same":
-                client.submit(shutil.copy, FOLDER / name, FOLDER / f"{name}.copy").result()
+        client.submit(copy, FOLDER / "input").result()
         append(FOLDER / "input", "row")
         lose()
-        named = [line.split()[1] for line in said.getvalue().splitlines() if "has grown" in line]
-        assert named == [str(FOLDER / "log"), str(FOLDER / "input")], said.getvalue()
         """
     )
-    assert (tmp_path / "log").read_text() == "head 1 2 "
+    assert (tmp_path / "copy").read_text() == "head row "
+
+
+def test_nothing_runs_again_for_a_file_that_a_task_has_changed(night, tmp_path):
+    ways = {
+        "appended": "append(path, 'row')",
+        "rewritten": "path.write_text('other')",
+        "removed": "path.unlink()",
+        "replaced": "(new := path.with_suffix('.new')).write_text('x'); new.replace(path)",
+        "linked": "os.link(path, path.with_suffix('.link'))",
+        "hidden": "path.chmod(0o600)",
+        "locked.lock": "path.write_text('pid')",
+        "shell": "os.system(f'echo row >> {path}')",
+        "left-open": "os.write(os.open(path, os.O_WRONLY), b'row')",
+        "child": "slackwater.get_client().submit(append, path, 'row').result()",
+        "failed": "append(path, 'row'); 1 / 0",
+    }
+    for name in ways:
+        (tmp_path / name).write_text("head ")
+    runs = night(
+        f"""
+        def mail(path):
+            ran(path.name)
+            append(path.with_name("mails"), "mail")
+
+        def change(code, path):
+            exec(code, dict(os=os, slackwater=slackwater, append=append, path=path))
+
+        for name in (ways := {ways!r}):
+            client.submit(mail, FOLDER / name).result()
+        for name, code in ways.items():
+            error = client.submit(change, code, FOLDER / name).exception()
+            assert (error is not None) == (name == "failed"), error
+        lose()
+        """
+    )
+    assert runs == sorted(ways)
+    assert (tmp_path / "appended").read_text() == "head row "
+
+
+def test_a_run_is_refused_if_an_unfinished_task_may_have_changed_an_input(night, tmp_path):
+    (tmp_path / "input").write_text("head ")
+    night(
+        """
+        def add_and_die(path):
+            append(path, "row")
+            os._exit(1)
+
+        try:
+            client.submit(shutil.copy, FOLDER / "input", FOLDER / "copy").result()
+            assert RUN == 1
+        except slackwater.ClusterError as error:
+            assert RUN == 2 and f"{FOLDER / 'input'} has changed" in str(error)
+            sys.exit()
+        with dask.annotate(once=True):
+            assert client.submit(add_and_die, FOLDER / "input").exception()
+        lose()
+        """
+    )
+    assert (tmp_path / "copy").read_text() == "head "
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "(FOLDER / 'settings').write_text('same')",
+        "append(FOLDER / 'settings', 'row')",
+        "(FOLDER / f'old{RUN}').unlink()",
+        "client.submit(append, FOLDER / 'log', RUN).result()",
+    ],
+    ids=["rewritten", "grown", "removal", "new effect"],
+)
+def test_a_once_task_that_cannot_be_taken_over_is_refused(night, tmp_path, change):
+    for name in "settings", "old1", "old2":
+        (tmp_path / name).write_text("same")
+    runs = night(
+        f"""
+        def mail(settings):
+            ran("mail")
+            append(settings.with_name("mails"), settings.read_text())
+
+        {change}
+        for _ in range(RUN):  # so a script that tries again is refused again
+            try:
+                with dask.annotate(once=True):
+                    client.submit(mail, FOLDER / "settings").result()
+                assert RUN == 1
+            except slackwater.ClusterError as error:
+                assert RUN == 2 and "`once` task mail" in str(error)
+        lose()
+        """
+    )
+    assert runs == ["mail"]
+
+
+def test_a_once_call_may_be_made_more_often_than_in_the_earlier_run(night, tmp_path):
+    night(
+        """
+        for turn in range(4):
+            with dask.annotate(once=True):
+                client.submit(append, FOLDER / "mails", "mail", pure=False).result()
+            if turn == 1:
+                lose()
+        """
+    )
+    assert (tmp_path / "mails").read_text() == "mail " * 4
+
+
+repeats_writers = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/restarted-script-repeats-writers.md"
+)
+
+
+@repeats_writers
+def test_nothing_runs_again_for_a_file_that_is_rewritten_with_the_same_bytes(night, tmp_path):
+    night(
+        """
+        (FOLDER / "settings").write_text("same")
+        client.submit(lambda at: append(at.with_name("out"), "row"), FOLDER / "settings").result()
+        lose()
+        """
+    )
+    assert (tmp_path / "out").read_text() == "row "
+
+
+@repeats_writers
+def test_nor_for_a_database_that_the_script_has_only_queried(night, tmp_path):
+    with closing(sqlite3.connect(tmp_path / "db")) as database:
+        database.executescript("pragma journal_mode = wal; create table t (a)")
+    runs = night(
+        """
+        import sqlite3
+
+        def insert(path):
+            ran("insert")
+            sqlite3.connect(path).executescript("insert into t values (1)").connection.close()
+
+        (database := sqlite3.connect(FOLDER / "db")).execute("select * from t").fetchall()
+        client.submit(insert, FOLDER / "db").result()
+        database.close()
+        lose()
+        """
+    )
+    assert runs == ["insert"]
+
+
+@repeats_writers
+def test_a_once_task_whose_input_is_made_again_does_not_run_twice(night, tmp_path):
+    night(
+        """
+        (FOLDER / "settings").write_text("same")
+        text = client.submit(pathlib.Path.read_text, FOLDER / "settings")
+        with contextlib.suppress(slackwater.ClusterError), dask.annotate(once=True):
+            client.submit(append, FOLDER / "mails", text).result()
+        lose()
+        """
+    )
+    assert (tmp_path / "mails").read_text() == "same "
 
 
 def test_stages_that_meet_in_files(night, tmp_path):

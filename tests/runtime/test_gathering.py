@@ -7,7 +7,7 @@ from types import SimpleNamespace
 from msgspec.msgpack import Decoder
 from runtime.test_sections import Holder
 
-from slackwater.config.limits import MIB
+from slackwater.config.limits import GIB, MIB
 from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker.effects import Copy, Gather, Redirect
 from slackwater.exchange import blocks, steps
@@ -16,9 +16,14 @@ from slackwater.net.listener import listen
 from slackwater.protocol.exchanges import NOWHERE, GetSections
 from slackwater.runtime.worker.arena import Arena
 from slackwater.runtime.worker.spill.file import SpillFile
+from slackwater.runtime.worker.transfer.sections import count_buffers
 from slackwater.runtime.worker.transfer.shuffle import Gathering
 
 SECTION = 1
+
+
+def pieces(section):
+    return sorted(bytes(each) for each, _ in blocks.contents(memoryview(section)))
 
 
 def gathered(tmp_path, script, on_disk=False):
@@ -68,10 +73,7 @@ def gathered(tmp_path, script, on_disk=False):
     asyncio.run(main())
     if on_disk:
         arena.view(0, copy.size)[:] = Path(spill.path).read_bytes()[: copy.size]
-    found = blocks.contents(arena.view(blocks.GATHERED_HEAD, len(expected)))
-    assert sorted(bytes(each) for each, _ in found) == sorted(
-        bytes(each) for each, _ in blocks.contents(memoryview(expected))
-    )
+    assert pieces(arena.view(blocks.GATHERED_HEAD, len(expected))) == pieces(expected)
     return sorted(served)
 
 
@@ -109,3 +111,42 @@ def test_a_gather_to_disk_turns_from_a_holder_whose_turn_has_not_come(tmp_path, 
 
     monkeypatch.setattr("random.shuffle", lambda _: None)
     assert gathered(tmp_path, script, on_disk=True) == list(range(30))
+
+
+def test_a_lone_holder_is_asked_on_several_links_but_keeps_most_of_its_buffers(tmp_path):
+    """It answers no request until four have come."""
+    holder, cap, links, asked = Holder(tmp_path, 0), 2 * GIB, set(), []
+    arena, expected = Arena(64 * MIB), steps.section(holder.blocks, SECTION)
+    spill = SpillFile(WorkerSettings(spill_dir=str(tmp_path / "reader")), arena)
+    size = blocks.GATHERED_HEAD + len(expected)
+    copies = [Copy(key, size, 0, offset=key * 16 * MIB) for key in range(3)]
+
+    async def main():
+        ends, are_all_open = asyncio.Queue(), asyncio.Event()
+
+        async def answer(channel, _):
+            while True:
+                request = await channel.receive(Decoder(GetSections))
+                links.add(channel)
+                asked.append([key for key, _ in request.blocks])
+                if len(links) == count_buffers(cap) // 4:
+                    are_all_open.set()
+                await are_all_open.wait()
+                await holder.sections.serve(channel, request)
+
+        port = await listen("127.0.0.1", 0, "t", answer, max_connections=99)
+        address = f"tcp://127.0.0.1:{port.port}"
+        schedulers = SimpleNamespace(leader=address)
+        gathering = Gathering(
+            cap, 4, arena, spill, None, Threads(1), schedulers, "t", ends.put_nowait
+        )
+        for copy in copies:
+            gathering.start(Gather(copy, SECTION, [(address, holder.wanted)]))
+        assert all([(await ends.get()).intact for _ in copies])
+        port.close()
+
+    asyncio.run(main())
+    assert len(links) == 4 and max(map(len, asked)) <= 15
+    assert sorted(key for each in asked for key in each) == sorted([*range(30)] * 3)
+    for copy in copies:
+        assert pieces(arena.view(copy.offset, size)[blocks.GATHERED_HEAD :]) == pieces(expected)

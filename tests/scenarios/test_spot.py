@@ -8,6 +8,7 @@ from benchmarks.spot import Night, all_with_notice, at_once, disks_crawl, oldest
 from simulator import Faults, chaos, spot
 from simulator.store import URL
 from slackwater.config.limits import MIB
+from slackwater.core.scheduler.base import tuning
 
 JOB = partial(shuffles, parts=64, size=8 * MIB, seconds=1.0)
 SPILLING = partial(shuffles, parts=64, size=48 * MIB, seconds=1.0)  # 1.5 times the memory
@@ -28,6 +29,13 @@ def test_they_end_though_the_disks_cannot_hold_both_shuffles_twice(disk, store):
 def test_they_end_with_little_room_and_no_store():
     figures = Night(SPILLING, partial(oldest_every, 6.0), 8, 900 * MIB).run(limit=90.0)
     assert figures.seconds < 90.0
+
+
+def test_they_fail_for_want_of_room_rather_than_stand_still_for_ever(monkeypatch):
+    monkeypatch.setattr(tuning, "MOST_SETBACKS", 4)
+    monkeypatch.setattr(tuning, "STANDSTILL_SECONDS", 0.0)
+    with pytest.raises(AssertionError, match=r"NO_ROOM.*no room for second copies"):
+        Night(SPILLING, partial(oldest_every, 4.0), 8, 900 * MIB).run(limit=150.0)
 
 
 def test_disks_that_slow_down_late_cost_little_more_than_making_their_blocks_again():

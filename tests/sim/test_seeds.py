@@ -4,7 +4,7 @@ import sys
 
 import pytest
 
-from simulator import Violation, chaos
+from simulator import chaos
 from simulator.__main__ import main
 
 
@@ -71,12 +71,7 @@ def test_a_bad_range_is_refused_by_name(text, capsys):
     assert repr(text) in capsys.readouterr().err
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(Violation, match="disagrees with another version"),
-    reason="journal/bugs/held-result-is-withheld-though-it-survives.md",
-)
-def test_a_broadcast_ends_when_its_result_is_released_without_being_ready():
+def test_held_results_and_what_came_of_them_stand_when_a_marked_input_differs():
     chaos.run(world := chaos.build(7_000_473))
     assert world.work.finishes > 0
 

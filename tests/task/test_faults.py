@@ -25,14 +25,17 @@ SOURCE = r"""
 #include <signal.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 static pthread_barrier_t ready;
 static size_t each;
+int is_uncounted;
 
 static void *fill(void *start) {
     sigset_t all;
     sigfillset(&all), pthread_sigmask(SIG_BLOCK, &all, NULL);
+    if (is_uncounted) prctl(PR_TASK_PERF_EVENTS_DISABLE);
     pthread_barrier_wait(&ready);
     return memset(start, 1, each);
 }
@@ -112,21 +115,8 @@ def test_so_do_threads_that_read_a_file_into_a_reserve(worker, tmp_path, call):
 
 
 @pytest.mark.usefixtures("no_guard")
-@pytest.mark.parametrize(
-    "is_counted",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="journal/bugs/uncounted-threads-pass-the-cap.md",
-            ),
-        ),
-    ],
-)
-def test_so_does_a_thread_with_no_ticks(worker, is_counted):
+@pytest.mark.parametrize("is_counted", [True, False])
+def test_so_does_a_thread_that_blocks_its_signals(worker, is_counted):
     def task():
         signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
         if not is_counted:
@@ -138,6 +128,22 @@ def test_so_does_a_thread_with_no_ticks(worker, is_counted):
     worker.most = worker.held + 96 * MIB
     with pytest.raises(CannotFit):
         worker.run(task)
+    assert worker.held_by_tree() < worker.gate.limit + SLACK
+
+
+@pytest.mark.usefixtures("no_guard")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/uncounted-threads-pass-the-cap.md"
+)
+def test_so_do_many_threads_that_are_not_counted(worker, tmp_path):
+    def task():
+        ctypes.c_int.in_dll(library := ctypes.CDLL(path), "is_uncounted").value = 1
+        library.burst(400)
+
+    path, worker.most = str(compiled(SOURCE, tmp_path)), worker.held + 160 * MIB
+    with pytest.raises(CannotFit):
+        worker.run(task)
+    eventually(lambda: is_asleep(worker.process.pid))
     assert worker.held_by_tree() < worker.gate.limit + SLACK
 
 
@@ -169,3 +175,25 @@ def test_libc_still_has_its_signal(worker):
             return os.setgid(os.getgid())
 
     assert worker.run(task) is None
+
+
+AS_GO = r"""
+#include <signal.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+void signal_without_libc(int number) {
+    static long storage[8];
+    syscall(SYS_getpid), syscall(SYS_arch_prctl, 0x1002 /* ARCH_SET_FS */, storage);
+    syscall(SYS_tgkill, syscall(SYS_getpid), syscall(SYS_gettid), number);
+    syscall(SYS_exit_group, 0);
+}
+"""
+
+
+@pytest.mark.skipif(os.uname().machine != "x86_64", reason="Go leaves libc's storage elsewhere")
+@pytest.mark.parametrize("number", [signal.SIGURG, signal.SIGCONT])
+def test_a_program_may_replace_its_threads_storage_as_go_does(worker, tmp_path, number):
+    path = str(compiled(AS_GO, tmp_path))
+    code = f"import ctypes; ctypes.CDLL({path!r}).signal_without_libc({number:d}); exit(1)"
+    assert worker.run(lambda: subprocess.call([sys.executable, "-c", code])) == 0

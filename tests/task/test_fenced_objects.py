@@ -8,9 +8,9 @@ from functools import partial
 
 import pandas as pd
 import pytest
-from task.second_runs import STOPPED, first_run, second_run, worker
+from task.second_runs import STOPPED, first_run, new_process, second_run, worker
 
-from slackwater.protocol.base import Fence
+from slackwater.protocol.base import Cause, Fence
 from tests.libraries.s3 import S3
 
 __all__ = ["worker"]
@@ -112,6 +112,20 @@ def test_it_may_use_an_object_that_it_removes_again(worker, store):
 
     value, fence = first_run(worker, deed := partial(stage, store.options))
     assert second_run(deed, fence, store.objects.copy) == value
+
+
+@pytest.mark.parametrize(("repeats", "cause"), [(True, Cause.LOST), (False, Cause.RAISED)])
+def test_one_that_misses_its_upload_is_lost_unless_it_never_finished(store, repeats, cause):
+    def publish(options=store.options):
+        import s3fs
+
+        (system := s3fs.S3FileSystem(**options)).pipe("bucket/draft", b"new")
+        system.mv("bucket/draft", "bucket/out/part")
+
+    with new_process() as process:
+        process.run(publish, fence=Fence.REPLAY, repeats=repeats)
+    assert process.end.failure.cause is cause and "FileNotFoundError" in process.end.failure.text
+    assert store.objects == {"out/part": b"rows"}
 
 
 def test_what_its_program_sends_is_repeated_but_its_first_run_says_so(worker, store):

@@ -151,13 +151,13 @@ WAYS = {
         lambda f: [f.write(bytes(4096)) for _ in range(SIZE // 4096)]
     ),
     "one long write": lambda: in_a_file(lambda file: file.write(bytes(SIZE))),
+    "blocked signals": with_signals_blocked,
     # Only the guard sees the rest.
     "writev": lambda: in_a_file(
         lambda f: [os.writev(f.fileno(), [bytes(MIB)]) for _ in range(SIZE // MIB)]
     ),
     "a map that is resized": lambda: in_a_file(resized),
     "System V memory": in_system_v,
-    "blocked signals": with_signals_blocked,
     "a fork's copies, with no ticks": without_ticks(lambda: copied_on_write(by_child=True)),
     "a fork that becomes a program without the gate": lambda: os.spawnve(
         os.P_WAIT, sys.executable, [sys.executable, "-c", FILL], {}
@@ -190,13 +190,18 @@ def test_nothing_grows_while_the_worker_does_not_answer(worker, way):
     assert worker.held_by_tree() < limit + SAMPLED
 
 
+def block_every_signal():
+    """Even the one that libc keeps unblocked, so that only the guard is left."""
+    call, mask = {"x86_64": 14, "aarch64": 135}[os.uname().machine], ctypes.c_uint64(-1)
+    assert ctypes.CDLL(None).syscall(call, signal.SIG_BLOCK, ctypes.byref(mask), None, 8) == 0
+
+
 def test_what_one_thread_waits_for_is_no_cover_for_another(worker):
     def task():
         libc, block = ctypes.CDLL(None), mmap.mmap(-1, 4 * GIB, mmap.MAP_PRIVATE)
         start, thread = ctypes.byref(ctypes.c_char.from_buffer(block)), ctypes.c_void_p()
-        signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
-        stop_counting_faults()
         libc.pthread_create(ctypes.byref(thread), None, libc.malloc, ctypes.c_size_t(4 * SIZE))
+        block_every_signal()
         ctypes.memset(start, 1, 2 * SIZE)
         time.sleep(60)
 

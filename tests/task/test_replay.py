@@ -253,6 +253,19 @@ def test_one_that_raises_or_dies_leaves_its_file_whole(tmp_path):
     assert second_run(lambda: (add(path, "w"), writes.overreach()), Fence.REPLAY, look) == STOPPED
 
 
+def test_it_does_not_list_what_it_has_removed(worker, tmp_path):
+    def rewrite():
+        import zarr
+
+        zarr.open_array(tmp_path, mode="w", shape=4, chunks=2, dtype="i8")[:] = 3  # clears twice
+        (tmp_path / "zarr.json").unlink()
+        return os.listdir(tmp_path)
+
+    assert first_run(worker, rewrite) == (["c"], Fence.REPLAY)
+    (tmp_path / "zarr.json").write_text("later")
+    assert second_run(rewrite, Fence.REPLAY, partial(files_in, tmp_path)) == ["c"]
+
+
 def test_others_see_nothing_of_it_while_it_runs(tmp_path_factory):
     pipes, folder = tmp_path_factory.mktemp("pipes"), tmp_path_factory.mktemp("output")
     os.mkfifo(begun := pipes / "begun"), os.mkfifo(seen := pipes / "seen")

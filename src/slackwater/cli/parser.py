@@ -107,7 +107,9 @@ def build_parser() -> Parser:
     status = question("status", "show workers, jobs, and the largest and hottest results")
     status.add_argument("address", nargs="?", default=argparse.SUPPRESS, help="as --address")
     status.add_argument("--all", action="store_true", help="list every worker")
-    explain = question("explain", "show who holds and waits for a result, and what befell it")
+    explain = question(
+        "explain", "show who holds and waits for a result, and the decisions about it"
+    )
     explain.add_argument("key", metavar="KEY", nargs="+", help="as `status` shows it, or x,0,1")
     retire = question("retire", "move workers' results elsewhere, then stop them")
     retire.add_argument("names", metavar="NAME", nargs="+", help="a name, an address or a host")

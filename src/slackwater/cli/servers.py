@@ -11,7 +11,7 @@ from dataclasses import replace
 from functools import partial
 
 from slackwater.cli.locate import find_scheduler
-from slackwater.config.limits import GIB, SCRIPT_PLACES
+from slackwater.config.limits import GIB, SCRIPT_PLACES, SLOTS
 from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.config.versions import versions
 from slackwater.dask_compat.version import check_version
@@ -99,7 +99,8 @@ def worker(options: argparse.Namespace) -> None:
     if not settings.memory_limit:
         settings = replace(settings, memory_limit=machine.default_cap())
     places = max(settings.memory_limit // GIB, 1)  # unless its own resources say otherwise
-    settings = replace(settings, resources=f"{SCRIPT_PLACES}={places} {settings.resources}")
+    own = f"{SCRIPT_PLACES}={places} {SLOTS}={settings.slots}"
+    settings = replace(settings, resources=f"{own} {settings.resources}")
     if options.address:  # the file may be another cluster's
         settings = replace(settings, scheduler_file="")
     address, token = find_scheduler(options, settings)

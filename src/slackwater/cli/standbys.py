@@ -16,7 +16,7 @@ from pathlib import Path
 from slackwater.cli import CommandError
 from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.deploy import machine, nodes
-from slackwater.deploy.rendezvous import kept_token
+from slackwater.deploy.rendezvous import keep_token, kept_token
 from slackwater.deploy.sources import as_flags
 from slackwater.deploy.supervisor import POLL_SECONDS, Supervisor
 from slackwater.net.addresses import format_address
@@ -67,9 +67,16 @@ def up(first: SchedulerSettings, worker: WorkerSettings, count: int | None, stan
             )
             supervisor.start(f"scheduler-{index}", ["scheduler", *as_flags(settings)], environment)
             addresses.append(f"tcp://{format_address(host, port)}")
-            if not given_token():
-                stack.enter_context(published_token(port, token))
-                supervisor.remove_afterwards(token_path(port), if_holds=token)
+
+        def publish(newest: str) -> None:
+            if newest != token:
+                keep_token(str(state), newest)
+            for port in ports:
+                supervisor.remove_afterwards(token_path(port), if_holds=newest)
+                supervisor.keep(published_token(port, newest))
+
+        if not given_token():
+            supervisor.follow_token(publish, token)
         for index in range(count):
             nodes.start_node(supervisor, ",".join(addresses), worker, index, environment)
         _await_cluster(supervisor, ",".join(addresses), token, count, standbys)

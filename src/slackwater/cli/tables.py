@@ -48,7 +48,7 @@ def show_status(status: Status, dashboard_link: str, every_worker: bool) -> None
     between = f"{size_text(crossed)} between zones, " if crossed else ""
     _say(
         f"Bytes: {size_text(totals.bytes_copied)} copied, "
-        f"{size_text(totals.bytes_exchanged)} exchanged, {between}"
+        f"{size_text(totals.bytes_exchanged)} shuffled, {between}"
         f"{size_text(totals.bytes_spilled)} spilled, {size_text(totals.bytes_read_back)} read back"
     )
     waits = totals.slot_seconds_memory, totals.slot_seconds_disk, totals.slot_seconds_copies
@@ -60,7 +60,7 @@ def show_status(status: Status, dashboard_link: str, every_worker: bool) -> None
         held = f"{count_text(store.results, 'result')}, {size_text(store.size)}"
         _say(f"Store: {held} in {store.url}{coming}")
     if status.standbys and status.standbys.in_step:
-        _say(f"Standbys in step: {', '.join(status.standbys.in_step)}")
+        _say(f"Standbys in sync: {', '.join(status.standbys.in_step)}")
     _say(f"Dashboard: {dashboard_link}")
     for finding in problems(status) + remarks(status):
         _say(f"! {finding}")
@@ -197,7 +197,7 @@ def show_explanations(explanations: list[Explanation]) -> None:
         if each.error:
             _say(f"Error in {each.error}")
         if each.exchanged:
-            _say(f"An exchange of {size_text(each.exchanged)}, read from the blocks that it takes")
+            _say(f"A shuffle of {size_text(each.exchanged)}, read from the blocks that it takes")
         elif holders:
             _say(f"Held by {len(holders)}: {', '.join(holders)}")
         else:
@@ -211,7 +211,7 @@ def show_explanations(explanations: list[Explanation]) -> None:
 
 def _show_machines(found: list[Machine], every_one: bool) -> None:
     shown = found if every_one else found[:MOST_MACHINES]
-    sizes = ">CAP", ">USED", ">PACKED", ">ON DISK", ">SPILLED", ">READ BACK"
+    sizes = ">CAP", ">USED", ">COMPRESSED", ">ON DISK", ">SPILLED", ">READ BACK"
     title = "MACHINE" + f" ({len(shown)} OF {len(found):,})" * (len(shown) < len(found))
     _table([title, ">WORKERS", *sizes, "IN TROUBLE"], map(_machine_row, shown))
 

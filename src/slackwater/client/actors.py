@@ -26,7 +26,7 @@ from slackwater.serialization import unpack_exception
 T = TypeVar("T")
 
 _MAKE, _HANDLE, _CALL = (Remote(f"slackwater.task.actors:{e}") for e in ("make", "handle", "call"))
-_ONCE = Options(once=True)
+_ONCE, _AS_CALL = Options(once=True), Options(once=True, is_call=True)
 
 _calling = threading.RLock()
 _latest: dict[tuple[int, int], Future[Any]] = {}  # unfinished calls, by session and actor
@@ -90,7 +90,7 @@ class Actor:
             before = _latest.get(line)
             arguments = home, None if before is None or before.done() else before, name, is_method
             call = f"{name}-{unique_token()}", (*arguments, *args), kwargs
-            (future,) = work.submit_calls(home.client, _CALL, [call], _ONCE)
+            (future,) = work.submit_calls(home.client, _CALL, [call], _AS_CALL)
             future.session.send(Detach(UNNUMBERED, [future.id]))  # it runs though it is dropped
             _latest[line] = future
             for ended in [each for each, its in _latest.items() if its.done()]:

@@ -24,6 +24,7 @@ import msgspec
 
 from slackwater.client.connection import Connection
 from slackwater.client.errors import ClusterError, ClusterFull
+from slackwater.client.removals import recording_removals
 from slackwater.client.scripts import WORKING_FOLDER, Program, ask
 from slackwater.net.tokens import TOKEN_VARIABLE
 from slackwater.observe.text import count_text
@@ -33,7 +34,6 @@ from slackwater.protocol.scripts import HEAD_BYTES, PIECE_BYTES, TAIL_BYTES
 from slackwater.protocol.slots import Access
 from slackwater.runtime.measures import command_line, process_tree
 from slackwater.runtime.worker.ties import tied
-from slackwater.system.changes import Changes
 from slackwater.system.kinship import die_with_parent
 from slackwater.system.linux import pidfd_open
 from slackwater.task import worker
@@ -77,24 +77,20 @@ def _drive(program: Program, home: Path) -> None:
                     _insist(client, steps.Write(access.key, runner, *piece))
                     backlog.ended.wait(PAUSE_SECONDS)
 
-        def report_removals() -> None:
-            changes, reported = Changes(variables[steps.CHANGES_VARIABLE]), 0
-            with contextlib.suppress(CancelledError, ClusterError, FileNotFoundError):
-                while not backlog.ended.wait(PAUSE_SECONDS):
-                    if (place := changes.read()) > reported:
-                        _insist(client, steps.Undone(access.key, runner, reported := place))
+        def record_removal(place: int, sent: list[int]) -> None:
+            _insist(client, steps.Undone(access.key, runner, place, sent))
 
         variables = _environment(access, permit)
+        removals: contextlib.AbstractContextManager[None] = contextlib.nullcontext()
         if permit.restarts:
-            (log := home / CHANGES).touch()
+            removals = recording_removals(log := home / CHANGES, record_removal)
             variables[steps.CHANGES_VARIABLE] = str(log)
             variables[steps.REPLAY_VARIABLE] = f"{os.getpid()} {access.key} {runner} {permit.run}"
-            threading.Thread(target=report_removals, name="slackwater-changes", daemon=True).start()
         forwarding = threading.Thread(target=forward, name="slackwater-script", daemon=True)
         forwarding.start()
         rest = None
         try:
-            with _working_copy(program, home, backlog) as folder:
+            with _working_copy(program, home, backlog) as folder, removals:
                 command = [sys.executable, str(home / os.fsdecode(program.path))]
                 command += map(os.fsdecode, program.arguments)
                 began = time.monotonic()

@@ -12,6 +12,7 @@ import threading
 import time
 from collections.abc import Callable, Generator, Mapping
 from dataclasses import replace
+from functools import partial
 from typing import Any, Self
 
 from slackwater.client import defaults
@@ -133,6 +134,10 @@ class LocalCluster:
     def token(self) -> str:
         """The cluster's, which follows `slackwater token change`."""
         return self._supervisor.clusters_token() or self._first_token
+
+    @property
+    def dashboard_link(self) -> str:
+        return dashboard_link(*self._dashboard, self.token)
 
     @property
     def scheduler_process(self) -> Process | None:
@@ -284,10 +289,10 @@ class LocalCluster:
             START_SECONDS + count,
         )
         # Until now, the file could be that of another cluster with the same state folder.
-        self._supervisor.remove_afterwards(token_path(port), if_holds=self.token)
+        remove = partial(self._supervisor.remove_afterwards, token_path(port))
+        self._supervisor.follow_token(remove, self._first_token)
         child.restart = self._restart
-        pages = Outcome.read(child.outcome_file).dashboard_port
-        self.dashboard_link = dashboard_link(host, pages, self.token)
+        self._dashboard = host, Outcome.read(child.outcome_file).dashboard_port
         self._wait_to_join(early | self._grow(count - len(early)))
 
     def _start_worker(self, index: int) -> str:

@@ -166,6 +166,7 @@ class SettingUp(Operations):
         errors = {url: each for url, each in outcomes.items() if isinstance(each, Exception)}
         for error in errors.values():
             is_refused = isinstance(error, EnvironmentMismatch) and function is _CHECK_PLUGIN
+            is_refused |= isinstance(error, LimitExceeded)
             if is_refused or not isinstance(error, ClusterError):
                 raise error
         return {url: each for url, each in outcomes.items() if url not in errors}

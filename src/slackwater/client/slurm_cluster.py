@@ -71,11 +71,12 @@ class SLURMCluster(LocalCluster):
         )
         try:
             self._contact = self._leave_word(given("shared_temp_directory", shared_temp_directory))
-            variables = {
-                **with_dask_settings(os.environ),
-                TOKEN_VARIABLE: workers_token(self.token),
-            }
-            self._jobs = Jobs(script, self._contact, name, variables)
+            variables = with_dask_settings(os.environ)
+
+            def environment() -> dict[str, str]:
+                return {**variables, TOKEN_VARIABLE: workers_token(self.token)}
+
+            self._jobs = Jobs(script, self._contact, name, environment)
             self.scale(n_workers)
         except BaseException:
             self.close()
@@ -199,8 +200,12 @@ class SLURMCluster(LocalCluster):
             return self.scheduler_address
         place = Path(os.path.expandvars(folder)).expanduser().absolute()
         path = place / f".slackwater-{secrets.token_hex(8)}.json"
-        scheduler_file.write(path, self.scheduler_address, workers_token(self.token))
-        self._supervisor.remove_afterwards(path, if_holds=path.read_text())
+
+        def write(token: str) -> None:
+            scheduler_file.write(path, self.scheduler_address, workers_token(token))
+            self._supervisor.remove_afterwards(path, if_holds=path.read_text())
+
+        self._supervisor.follow_token(write, self.token)
         return f"--scheduler-file {shlex.quote(str(path))}"
 
 

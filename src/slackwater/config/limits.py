@@ -31,6 +31,7 @@ MAX_VARIABLES_BYTES = 32 * KIB  # of one job's
 MAX_ITEM_BYTES = 16 * MIB  # of a value in a Variable or a Queue
 MAX_SIDECAR_BYTES = 32 * MIB  # of a call or a result, for `run_on_scheduler`
 SCRIPT_PLACES = "scripts"  # the resource that a submitted script takes; a worker has one a GiB
+SLOTS, GPUS = "slots", "GPU"  # resources that give a task threads, and devices
 MIN_MEMORY_LIMIT = 96 * MIB
 
 LEAST_TIMED_BYTES = 256 * KIB  # of a copy or a write; timing a smaller one measures latency

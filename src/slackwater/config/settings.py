@@ -142,7 +142,7 @@ class WorkerSettings:
     pause_at: float = _setting(0.95, "share of usable memory past which a worker pauses")
     compress: str = _setting("", "has no effect: results are packed whenever that pays")
     drain_timeout: float = _setting(
-        math.inf, "most seconds to drain after SIGTERM; inf is until tasks end, and then 60 s"
+        math.inf, "most seconds to drain after SIGTERM; inf is until nothing advances for 60 s"
     )
     # With a timeout, a worker whose scheduler has gone frees its machine. It is off since a worker
     # that waits keeps its results through any outage. Turn it on under a batch system, where an

@@ -77,6 +77,7 @@ def install() -> None:
     listings.install()
     after_import("dask.dataframe.io.sql", sql.install)
     after_import("dask.dataframe.io.json", writers.install_for_json)
+    after_import("dask.dataframe.io.json", blocks.install_for_json)
     after_import("dask.dataframe.io.io", seeds.install_for_arrays)
     after_import("dask.bag.core", seeds.install_for_bags)
 

@@ -19,12 +19,14 @@ from dask.base import get_annotations, is_dask_collection
 from dask.blockwise import Blockwise
 from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
 from dask.task_spec import Task
+from dask.tokenize import normalize_token
 from dask.utils import funcname
 
 from slackwater.dask_compat.diverting import divert
 from slackwater.dask_compat.expansion.reductions import Reduction
 from slackwater.dask_compat.expansion.templates import Template, make_task
 from slackwater.dask_compat.lifetimes import CACHE, current_lifetime
+from slackwater.dask_compat.names import Form, mark_for
 from slackwater.dask_compat.private import execute_subgraph
 
 ANNOTATIONS = ("once", "repeatable")
@@ -40,19 +42,29 @@ class Mark(IntFlag):
 
 
 class Marked:
-    """A function, and the mark of any task that has it."""
+    """A function, the mark of any task that has it, and for how long a frame's step is cached."""
 
     alive: ClassVar[WeakSet[Marked]] = WeakSet()  # with none, no graph need be searched for one
+    cached: ClassVar[WeakSet[Marked]] = WeakSet()
 
-    def __init__(self, mark: Mark, function: Callable[..., Any]) -> None:
+    def __init__(self, mark: Mark, function: Callable[..., Any], seconds: int = 0) -> None:
         self.mark, self.__wrapped__, self.__name__ = mark, function, funcname(function)
-        self.alive.add(self)
+        self.seconds = seconds
+        if mark:
+            self.alive.add(self)
+        if seconds:
+            self.cached.add(self)
 
     def __call__(self, /, *args: Any, **kwargs: Any) -> Any:
         return self.__wrapped__(*args, **kwargs)
 
     def __reduce__(self) -> Any:
-        return Marked, (self.mark, self.__wrapped__)
+        return Marked, (self.mark, self.__wrapped__, *[self.seconds] * bool(self.seconds))
+
+    def __dask_tokenize__(self) -> Any:
+        """Its function's, with a mark that does not move a sort's seed."""
+        form = repr(normalize_token(self.__wrapped__))
+        return Form(form + mark_for(f"{self.mark:d} {self.seconds}"))
 
 
 def same(value: Any) -> Any:
@@ -175,32 +187,25 @@ def _marking(method: Any) -> Any:
 _FUNCTIONS = frozenset({"func", "function", "arg", "chunk", "combine", "aggregate", "agg"})
 
 
-def _with_marked_functions(original: Any, /, *args: Any, **kwargs: Any) -> Any:
-    made = _marking_functions(original, *args, **kwargs)
-    if not (seconds := current_lifetime()) or not any(map(_is_users, (*args, *kwargs.values()))):
-        return made
-    from slackwater.dask_compat.cached_frames import as_cached
-
-    return as_cached(made, seconds)
-
-
 def _is_users(value: Any) -> bool:
     """Dask builds its own readers and methods from the same calls."""
     while type(value) is partial:
         value = value.func
     module = str(getattr(value, "__module__", "")).partition(".")[0]
-    return (
-        callable(value) and not is_dask_collection(value) and module not in ("dask", "slackwater")
-    )
+    return module not in ("dask", "slackwater")
 
 
-def _marking_functions(original: Any, /, *args: Any, **kwargs: Any) -> Any:
-    if not (mark := current_mark()):
+def _with_marked_functions(original: Any, /, *args: Any, **kwargs: Any) -> Any:
+    mark, seconds = current_mark(), current_lifetime()
+    if not (mark or seconds):
         return original(*args, **kwargs)
 
     def marked(name: str, value: Any) -> Any:
         is_function = name in _FUNCTIONS and callable(value) and not is_dask_collection(value)
-        return Marked(mark, value) if is_function and type(value) is not Marked else value
+        if not is_function or type(value) is Marked:
+            return value
+        lifetime = seconds if _is_users(value) else 0
+        return Marked(mark, value, lifetime) if mark or lifetime else value
 
     names = list(inspect.signature(original).parameters)
     args = (*map(marked, names, args), *args[len(names) :])

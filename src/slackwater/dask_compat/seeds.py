@@ -27,6 +27,7 @@ from dask.tokenize import normalize_token, tokenize
 from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.names import (
     Abridged,
+    Form,
     Remote,
     hashed_again,
     mark_for,
@@ -272,7 +273,7 @@ def _inputs_first(top: Expr) -> list[Any]:
 def _with_values(layer: Any, texts: Texts) -> Any:
     futures = _found(layer, Remote)
     forms = dict(zip(futures, texts(futures), strict=True)) if futures else {}
-    return _replaced(layer, Remote, lambda future: _Value(forms[future]))
+    return _replaced(layer, Remote, lambda future: Form(forms[future]))
 
 
 def _found(value: Any, kind: type) -> list[Any]:
@@ -305,16 +306,3 @@ def _replaced(value: Any, kind: type, replace: Callable[[Any], Any]) -> Any:
     if all(a is b for a, b in zip(new, old, strict=True)):
         return value
     return dict(zip(value, new, strict=True)) if type(value) is dict else type(value)(new)
-
-
-class _Value:
-    """Is hashed as the value whose normal form it has."""
-
-    def __init__(self, form: str) -> None:
-        self._form = form
-
-    def __dask_tokenize__(self) -> _Value:
-        return self
-
-    def __repr__(self) -> str:
-        return self._form

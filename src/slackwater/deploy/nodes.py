@@ -8,14 +8,16 @@ import sys
 from collections.abc import Mapping
 from dataclasses import replace
 from itertools import cycle
+from math import ceil
 from pathlib import Path
 
-from slackwater.config.limits import MIB, MIN_MEMORY_LIMIT
+from slackwater.config.limits import GPUS, MIB, MIN_MEMORY_LIMIT
 from slackwater.config.settings import SettingError, WorkerSettings
 from slackwater.deploy import machine
 from slackwater.deploy.dask_settings import with_dask_settings
 from slackwater.deploy.sources import as_flags
 from slackwater.deploy.supervisor import Supervisor
+from slackwater.system.gpus import GPU_VARIABLE, named
 
 log = logging.getLogger(__name__)
 
@@ -78,6 +80,9 @@ def start_node(
     arguments = ["worker", *filter(None, [address]), *as_flags(own)]
     if not (folder or may_resume):
         arguments.append("--temporary-folder")
+    if count := ceil(settings.resource_amounts.get(GPUS, 0)):
+        devices = named(range(index * count, (index + 1) * count), environment.get(GPU_VARIABLE))
+        environment = {**environment, GPU_VARIABLE: devices}
     supervisor.start(own.name, arguments, environment, restart)
     return own.name
 

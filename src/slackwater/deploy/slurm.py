@@ -43,7 +43,11 @@ class Jobs:
     """A job counts from `sbatch` until its workers begin to leave, or Slurm has ended it."""
 
     def __init__(
-        self, script: JobScript, scheduler: str, prefix: str, environment: Mapping[str, str]
+        self,
+        script: JobScript,
+        scheduler: str,
+        prefix: str,
+        environment: Callable[[], Mapping[str, str]],
     ) -> None:
         self._script = script
         self._scheduler = scheduler
@@ -193,7 +197,7 @@ class Jobs:
     def _run(self, command: list[str], text: str = "") -> str:
         # A user's defaults for these commands could hide jobs from them, or ask for a yes.
         filters = "SQUEUE_", "SCANCEL_"
-        variables = {k: v for k, v in self._environment.items() if not k.startswith(filters)}
+        variables = {k: v for k, v in self._environment().items() if not k.startswith(filters)}
         try:
             done = subprocess.run(
                 command,

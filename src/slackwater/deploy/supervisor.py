@@ -12,10 +12,12 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TypeVar
 
+from slackwater.config.settings import SettingError
 from slackwater.deploy import janitor
 from slackwater.deploy.outcome import RESULTS_LEFT, Outcome
 from slackwater.deploy.scratch import scratch_folder
@@ -34,6 +36,7 @@ LONGEST_TOKEN = 128 * 1024  # as for any environment variable
 # The child tells the janitor of itself, so that there is no instant when it is unknown.
 _ANNOUNCE_THEN_RUN = ["/bin/sh", "-c", 'echo "+$$" >&0; exec "$@" </dev/null', "slackwater"]
 
+T = TypeVar("T")
 Process = subprocess.Popen[bytes]
 
 
@@ -64,6 +67,7 @@ class Supervisor:
         self._owner = os.getpid()
         self._added = 0
         self._clusters_token = self._workers_token = ""  # the newest that children have reported
+        self._followers: list[Callable[[str], None]] = []
         with contextlib.ExitStack() as stack:
             self._janitor = stack.enter_context(
                 subprocess.Popen(
@@ -115,6 +119,12 @@ class Supervisor:
             self._read_tokens()
             return self._clusters_token
 
+    def follow_token(self, publish: Callable[[str], None], first: str) -> None:
+        """Calls it now, and with each token that the cluster changes to."""
+        with self._lock:
+            publish(self.clusters_token() or first)
+            self._followers.append(publish)
+
     def check(self) -> None:
         """Raises StartError, once, if a child was refused when it first started."""
         with self._lock:
@@ -142,7 +152,7 @@ class Supervisor:
                 else:
                     del self._children[child.name]
 
-    def keep(self, resource: contextlib.AbstractContextManager[int]) -> int:
+    def keep(self, resource: contextlib.AbstractContextManager[T]) -> T:
         """Enters it, until the children have ended."""
         return self._cleanup.enter_context(resource)
 
@@ -187,6 +197,8 @@ class Supervisor:
         self._read_tokens()
         if child.arguments[0] == "worker" and self._workers_token:
             environment[TOKEN_VARIABLE] = self._workers_token
+        elif child.arguments[0] == "scheduler" and environment.get(TOKEN_VARIABLE):
+            environment[TOKEN_VARIABLE] = self._clusters_token or environment[TOKEN_VARIABLE]
         child.process = subprocess.Popen(
             [*_ANNOUNCE_THEN_RUN, *command, f"--outcome-file={child.outcome_file}"],
             stdin=self._janitor.stdin,
@@ -202,8 +214,16 @@ class Supervisor:
             while not self._closed.is_set():
                 token = os.fsdecode(self._reports.recv(LONGEST_TOKEN))
                 self._workers_token = workers_token(token)
-                if is_operators(token):
+                if is_operators(token) and token != self._clusters_token:
                     self._clusters_token = token
+                    self._publish(token)
+
+    def _publish(self, token: str) -> None:
+        for publish in self._followers:
+            try:
+                publish(token)
+            except (OSError, SettingError) as error:
+                log.warning("the cluster's new token was not passed on: %s", error)
 
     def _tell_janitor(self, line: str) -> None:
         assert self._janitor.stdin

@@ -1,4 +1,4 @@
-"""Numbers and adds up the rows of pandas' large group-bys, whose own loops wait for memory.
+"""Numbers, sorts and adds up the rows of pandas' large columns, as its own loops wait for memory.
 
 The results have the same bits: see journal/group-by-kernels.md. Every task process imports this,
 so it imports no library until a group-by needs it.
@@ -7,6 +7,7 @@ so it imports no library until a group-by needs it.
 from __future__ import annotations
 
 import functools
+import operator
 from collections.abc import Callable
 from typing import Any
 
@@ -16,11 +17,14 @@ LEAST_ROWS, MOST_ROWS = 50_000, 2**31
 LEAST_GROUPS = 5_000  # pandas' totals for fewer stay in the cache
 
 _NUMBERED, _SUMMED = ("i4", "i8", "u4", "u8"), ("f4", "f8", "i8")
+_OF_TEXTS = "factorize", "unique", "value_counts", "argsort", "searchsorted"
 _PLAIN = {"mask": None, "result_mask": None, "initial": 0, "skipna": True}
 
 
 def install() -> None:
     after_import("pandas.core.algorithms", _change_factorize, "slackwater.exchange.grouping")
+    after_import("pandas._libs.hashtable", _change_duplicated, "slackwater.exchange.grouping")
+    after_import("pandas.core.arrays.arrow.array", _change_texts, "slackwater.exchange.grouping")
     after_import("pandas.core.sorting", _change_compress, "slackwater.exchange.grouping")
     after_import("pandas.core.groupby.ops", _change_sums, "slackwater.exchange.grouping")
 
@@ -50,6 +54,44 @@ def _change_factorize(module: Any) -> None:
         return (not (args or has_nulls) and _numbered(values)) or own(values, *args, **options)
 
     module.factorize_array = factorize_array
+
+
+def _change_duplicated(module: Any) -> None:
+    own = module.duplicated
+
+    def duplicated(values: Any, keep: Any = "first", mask: Any = None) -> Any:
+        if keep not in ("first", "last") or mask is not None:
+            return own(values, keep, mask)
+        if not (found := _numbered(values[:: (step := 1 if keep == "first" else -1)])):
+            return own(values, keep, mask)
+        from slackwater.exchange.index import are_repeats
+
+        return are_repeats(found[0])[::step].copy()
+
+    module.duplicated = duplicated
+
+
+def _change_texts(module: Any) -> None:
+    kind = module.ArrowExtensionArray
+    for name in _OF_TEXTS:
+        setattr(kind, name, _for_texts(getattr(kind, name)))
+
+
+def _for_texts(own: Callable[..., Any]) -> Callable[..., Any]:
+    """Has its namesake in `texts` try first."""
+
+    @functools.wraps(own)
+    def method(values: Any, *args: Any, **options: Any) -> Any:
+        rows = args[0] if args and own.__name__ == "searchsorted" else values
+        if len(values) and LEAST_ROWS <= operator.length_hint(rows) < MOST_ROWS:
+            from slackwater.exchange import keys, texts
+
+            ours = getattr(texts, own.__name__)
+            if keys.is_arrow_text(values) and (got := ours(values, *args, **options)) is not None:
+                return got
+        return own(values, *args, **options)
+
+    return method
 
 
 def _change_compress(module: Any) -> None:

@@ -210,7 +210,7 @@ def _filled(words: Any, room: int = 0) -> tuple[Any, Any, int]:
 def numbered(words: Any) -> tuple[Any, Any] | None:
     """Each word's group, and the groups' words. None if pandas finds those sooner."""
     if (span := int(words.max()) - (least := int(words.min())) + 1) > MOST_SPREAD * len(words):
-        return None if _sampled(words) < 3 * FEW_KEYS else _numbered_in_buckets(words)
+        return None if _sampled(words) < 3 * FEW_KEYS else numbered_in_buckets(words)
     groups, known = np.empty(len(words), np.intp), np.empty(min(span, len(words)), np.int64)
     places = np.zeros(span, np.uint32)
     return groups, known[
@@ -218,7 +218,14 @@ def numbered(words: Any) -> tuple[Any, Any] | None:
     ].copy()
 
 
-def _numbered_in_buckets(words: Any) -> tuple[Any, Any]:
+def are_repeats(groups: Any) -> Any:
+    """For each row, whether an earlier one is of its group. Groups are numbered as they come."""
+    repeats = np.zeros(len(groups), bool)
+    np.less_equal(groups[1:], np.maximum.accumulate(groups[:-1]), out=repeats[1:])
+    return repeats
+
+
+def numbered_in_buckets(words: Any) -> tuple[Any, Any]:
     """They grow as they fill, so as to stay in a cache."""
     groups, known = np.empty(len(words), np.intp), np.empty(0, np.int64)
     count, at, room = np.zeros(1, np.uint32), 0, IN_CACHE * WORDS_A_BUCKET

@@ -66,8 +66,11 @@ class Text:
         call("confirm_text", len(self), self.offsets, self.data, known.offsets, known.data, groups)
 
     def take(self, rows: Any) -> Text:
+        return Text.of(self.as_arrow().take(rows))
+
+    def as_arrow(self) -> Any:
         buffers = [None, pa.py_buffer(self.offsets), pa.py_buffer(self.data)]
-        return Text.of(pa.Array.from_buffers(pa.large_string(), len(self), buffers).take(rows))
+        return pa.Array.from_buffers(pa.large_string(), len(self), buffers)
 
 
 Part = Words | Text

@@ -61,7 +61,7 @@ def figures(report: Report) -> dict[str, str]:
     return {
         "peak in memory": size_text(report.peak_bytes),
         "copied": size_text(total_of(report, "bytes_copied")),
-        "exchanged": size_text(total_of(report, "bytes_exchanged")),
+        "shuffled": size_text(total_of(report, "bytes_exchanged")),
         **({"between zones": size_text(crossed)} if crossed else {}),
         "spilled": size_text(total_of(report, "bytes_spilled")),
         "recomputed": count_text(total_of(report, "recomputed"), "task"),
@@ -132,7 +132,7 @@ def group_columns(groups: list[GroupReport]) -> dict[str, list[str]]:
         "for a process": (seconds_text, [round(group.slot_time.starting, 2) for group in groups]),
         "peak": (size_text, [group.peak_bytes for group in groups]),
         "copied": (size_text, [group.bytes_copied for group in groups]),
-        "exchanged": (size_text, [group.bytes_exchanged for group in groups]),
+        "shuffled": (size_text, [group.bytes_exchanged for group in groups]),
         "spilled": (size_text, [group.bytes_spilled for group in groups]),
         "paged": (size_text, [group.bytes_paged for group in groups]),
         "batches": ("{:,}".format, [group.batches for group in groups]),

@@ -22,7 +22,7 @@ COUNTERS = {  # field of Totals: (metric, meaning)
     "jobs_failed": ("jobs_failed", "Jobs in which a task failed"),
     "tasks_restarted": ("tasks_restarted", "Tasks that were started again for want of memory"),
     "bytes_exchanged": ("exchanged_bytes", "Bytes that shuffles and rechunks moved"),
-    "bytes_between_zones": ("between_zones_bytes", "Bytes copied or exchanged between zones"),
+    "bytes_between_zones": ("between_zones_bytes", "Bytes copied or shuffled between zones"),
     "bytes_copied": ("copied_bytes", "Bytes copied to workers"),
     "bytes_refetched": ("refetched_bytes", "Bytes copied to a worker that had dropped them"),
     "bytes_dropped": ("dropped_bytes", "Bytes of replicas dropped"),
@@ -90,7 +90,7 @@ def _plain_gauges(status: Status) -> list[tuple[str, str, float]]:
         ("store_awaited_results", "Published results that the store lacks", store.unstored),
         (
             "unprotected",
-            "1 while a cluster that runs with standbys has none in step",
+            "1 while a cluster that runs with standbys has none in sync",
             bool(standbys and not standbys.in_step),
         ),
         ("standbys", "Standbys that could take over now", len(standbys.in_step) if standbys else 0),

@@ -1,4 +1,4 @@
-"""Finding work that has been done before, by its name: see docs/reference/reuse.md."""
+"""Finding work that has been done before, by its name: see docs/guides/caching.md."""
 
 from __future__ import annotations
 
@@ -38,6 +38,7 @@ class Finding(IntEnum):
     NOT_KEPT = 11
     FAILED = 12
     UNNAMED = 13
+    PLAIN_URL = 14
 
 
 HITS = "from the cache"
@@ -51,6 +52,7 @@ OUTCOMES = {
     Finding.NOT_KEPT: "no longer kept",
     Finding.FAILED: "failed or cancelled",
     Finding.UNNAMED: "with a file or value that can't be named",
+    Finding.PLAIN_URL: "with a plain URL, which has no version (pass `fsspec.open(url)`)",
 }
 
 
@@ -66,6 +68,18 @@ class Survey(_Step):
 
 class Notes(_Step):
     """Gives what a script's earlier runs noted of files: see `Submit.file_notes`."""
+
+    script: Key
+
+
+class Written(_Step):
+    """Gives the files that a script's tasks have changed, as in `Done.wrote`."""
+
+    script: Key
+
+
+class Spent(_Step):
+    """Gives the first `FORM_BYTES` of the name of each of a script's `once` tasks that has run."""
 
     script: Key
 
@@ -97,7 +111,7 @@ class Clear(_Step):
     user: str = ""  # the asker's own by default
 
 
-Step = Survey | Notes | Look | Taken | List | Clear
+Step = Survey | Notes | Written | Spent | Look | Taken | List | Clear
 
 
 class Surroundings(Struct):

@@ -86,11 +86,12 @@ class Exit(_Step):
 
 
 class Undone(_Step):
-    """The script has removed something, so what its tasks have written so far may be gone."""
+    """The script is about to remove something, so what its tasks have written may be gone."""
 
     key: Key
     runner: Key
-    place: Count  # in this run's log of changes
+    place: Count  # among this run's submissions
+    sent: list[Key] = []  # its sessions' last keys, whose tasks may still be on their way
 
 
 Step = Adopt | Find | List | Read | Wait | Begin | Write | Exit | Undone

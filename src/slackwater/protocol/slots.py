@@ -70,6 +70,10 @@ class Context(Record):
     is_home: bool = False  # it is a base, though this is for an ordinary task
 
 
+Equipment = tuple[int, tuple[int, ...]]  # a task's slots, and the numbers of its GPUs
+ONE_SLOT: Equipment = 1, ()
+
+
 class Execute(Message):
     key: int
     payload: bytes
@@ -91,6 +95,7 @@ class Execute(Message):
     rings: bool = False  # the worker must hear of its end at once
     need: int = 0  # the memory that it is likely to take, or -1 if it may take all there is
     fence: Fence = Fence.NONE  # as in Run
+    equipment: Equipment | None = None  # unless it is ONE_SLOT
 
 
 class Take(Message):
@@ -233,6 +238,7 @@ class Result(Message):
     left_files: bool = False  # as in Done
     sent: bool = False  # as in Done
     cut: Detour | None = None
+    wrote: bytes = b""  # as in Done
 
 
 class Raising(Message):
@@ -248,6 +254,7 @@ class Raised(Message):
     is_refusal: bool = False  # none of the task has run, as the disk has no room for its files
     left_files: bool = False  # as in Done
     sent: bool = False  # as in Done
+    wrote: bytes = b""  # as in Done
 
 
 class Rested(Message):

@@ -1,4 +1,4 @@
-"""The store: a bucket or a shared folder that outlasts workers. See docs/reference/store.md."""
+"""The store: a bucket or a shared folder that outlasts workers. See docs/guides/store.md."""
 
 from __future__ import annotations
 

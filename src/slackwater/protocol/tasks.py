@@ -4,6 +4,8 @@ from __future__ import annotations
 
 from math import inf
 
+from xxhash import xxh3_64_digest
+
 from slackwater.protocol.base import Failure, Fence, Message, Output, Record, ScriptEnded
 from slackwater.protocol.memory import Detour
 from slackwater.protocol.tokens import Tokens
@@ -57,6 +59,9 @@ class Run(Message):
     repeatable: bool = False  # as in Options
     may_start_again: bool = False  # even after an effect, as one of Dask's writers may
     alone: bool = False  # as in Options
+    slots: int = 1  # that it takes
+    gpus: float = 0.0
+    devices: tuple[int, ...] = ()  # the numbers of those, once the worker has chosen them
     repeats: bool = False  # its task has finished before, or may have
     fence: Fence = Fence.NONE
     progress: bytes = b""  # from the Done of its first run
@@ -140,6 +145,15 @@ class Done(Message):
     sent: bool = False  # it ran a program or sent a request, which no replay can leave out
     paged: Detour | None = None
     cut: Detour | None = None
+    wrote: bytes = b""  # the `path_digest` of each file that it made, changed or removed
+
+
+def path_digest(path: bytes) -> bytes:
+    return xxh3_64_digest(path)
+
+
+UNSEEN_FILES = path_digest(b"")  # stands for any, such as a static program's
+MOST_WROTE = 4096 * len(UNSEEN_FILES)  # for one task
 
 
 def same_numbers(step: str, earlier: str) -> str:
@@ -167,6 +181,7 @@ class Erred(Message):
     left_files: bool = False  # as in Done
     sent: bool = False  # as in Done
     outgrown: Outgrown | None = None
+    wrote: bytes = b""  # as in Done
 
 
 class Returned(Message):

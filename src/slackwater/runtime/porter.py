@@ -108,7 +108,11 @@ class Porter:
             await self._each(_parts(errand.verb, errand.object), lambda lane, _: lane.reply())
 
     async def write(
-        self, wanted: Object, pieces: AsyncGenerator[memoryview, None], written: set[int]
+        self,
+        wanted: Object,
+        pieces: AsyncGenerator[memoryview, None],
+        written: set[int],
+        on_part: Callable[[int], None] = lambda _: None,
     ) -> None:
         """Writes and reads back each part that is not in `written`, and adds it to those."""
         digest, piece = xxhash.xxh3_64(), memoryview(b"")
@@ -130,6 +134,7 @@ class Porter:
         async def finish(lane: Lane, part: int) -> None:
             await lane.reply()
             written.add(part)
+            on_part(part)
 
         left = [each for each in _parts("write", wanted) if each.part not in written]
         await self._each(left, finish, send)

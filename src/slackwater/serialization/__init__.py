@@ -23,6 +23,7 @@ from slackwater.serialization.values import (
     is_plain_data,
     pickle_bytes,
     serialize,
+    streamed_bundle,
 )
 
 __all__ = [
@@ -47,5 +48,6 @@ __all__ = [
     "pickle_bytes",
     "serialize",
     "serialize_result",
+    "streamed_bundle",
     "unpack_exception",
 ]

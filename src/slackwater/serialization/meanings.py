@@ -291,5 +291,6 @@ _REDUCERS: dict[tuple[str, str], canonical.Reducer] = {
     ("slackwater", "Timing"): lambda _: (float, ()),
     # It holds pickles, whose bytes may make equal sources look unlike. Both views are right.
     ("slackwater", "Survey"): lambda _: (int, (FOLLOWS_FROM_INPUTS,)),
+    ("slackwater", "WholePart"): lambda _: (int, (FOLLOWS_FROM_INPUTS,)),
     ("slackwater", "NoteSummary"): lambda _: (int, (FOLLOWS_FROM_INPUTS,)),
 }

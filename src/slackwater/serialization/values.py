@@ -12,7 +12,7 @@ import ctypes
 import functools
 import pickle
 import struct
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any, cast
 
 from xxhash import xxh3_64, xxh3_64_intdigest
@@ -103,7 +103,8 @@ class Packed(Serialized):
 class Streamed(Packed):
     """One that is too large for memory. Its parts are made as they are taken, and only once."""
 
-    __slots__ = ()
+    __slots__ = ("value",)
+    value: Any  # which its maker may set, for a later step of the same task
 
     def __init__(self, parts: Iterator[memoryview], size: int, meaning: int) -> None:
         super().__init__(cast("list[memoryview]", parts), size)
@@ -298,6 +299,21 @@ def buffer_head(size: int) -> bytes:
     stream = pickle.dumps(pickle.PickleBuffer(WRITABLE), 5, buffer_callback=lambda _: False)
     head = _HEADER.pack(VERSION, _PLAIN_ARRAY, 1, len(stream)) + struct.pack("<Q", size) + stream
     return head.ljust(ALIGNMENT, b"\0")
+
+
+def streamed_bundle(sizes: list[int], members: Iterable[memoryview], meaning: int) -> Streamed:
+    """Of values that are serialised already, and have these sizes."""
+    head = _HEADER.pack(VERSION, _BUNDLE, len(sizes), 0) + struct.pack(f"<{len(sizes)}Q", *sizes)
+    spans = buffer_spans(memoryview(head))
+
+    def parts() -> Iterator[memoryview]:
+        yield memoryview(head)
+        end = len(head)
+        for (start, size), member in zip(spans, members, strict=True):
+            yield from filter(None, (_ZEROS[: start - end], member))
+            end = start + size
+
+    return Streamed(parts(), sum(spans[-1]), meaning)
 
 
 def pickle_bytes(view: memoryview) -> int:

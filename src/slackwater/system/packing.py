@@ -258,7 +258,7 @@ def read_packed(
     def take(count: int) -> memoryview:
         nonlocal unread, offset
         if count > PIECE_BYTES or count > len(unread) + length - offset:
-            raise Garbled("a packed result is cut short")
+            raise Garbled("a compressed result is cut short")
         joined = bytearray()
         while len(unread) < count:
             joined += unread

@@ -7,7 +7,6 @@ A file that takes no extended attribute has the key's last digits as the nanosec
 
 from __future__ import annotations
 
-import ctypes
 import errno
 import os
 from collections.abc import Iterator
@@ -34,16 +33,13 @@ def begin_task(task: int, is_repeatable: bool) -> None:
     global key, may_update_again, _has_committed
     key, may_update_again, _has_committed = task, is_repeatable, False
     objects.clear()
-    if (page := writes.page) and page.read_bytes:
-        page.read_bytes = 0
+    if page := writes.page:
+        page.read.size = 0
 
 
 def files() -> set[str]:
     """Those that it has opened to read."""
-    if not (page := writes.page):
-        return set()
-    listed = ctypes.string_at(page.read_paths, min(page.read_bytes, len(page.read_paths)))
-    return set(map(os.fsdecode, listed.split(b"\0")[:-1]))
+    return set(map(os.fsdecode, writes.page.read.listed())) if writes.page else set()
 
 
 def _writers() -> Iterator[tuple[str, int]]:

@@ -11,11 +11,10 @@ from slackwater.protocol.kits import KIT_VARIABLE
 from slackwater.system.build import NATIVE, library
 from slackwater.system.gate_page import GATE_VARIABLE
 
+# Arrow's compute pool follows the first too.
+THREAD_VARIABLES = [f"{each}_NUM_THREADS" for each in ("OMP", "OPENBLAS", "MKL", "NUMEXPR")]
 _DEFAULTS = {
-    "OMP_NUM_THREADS": "1",  # Arrow's compute pool follows this too
-    "OPENBLAS_NUM_THREADS": "1",
-    "MKL_NUM_THREADS": "1",
-    "NUMEXPR_NUM_THREADS": "1",
+    **dict.fromkeys(THREAD_VARIABLES, "1"),
     "ARROW_IO_THREADS": "2",
     "ORT_DISABLE_TELEMETRY": "1",  # its open database would keep the process from being forked
 }

@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 from xxhash import xxh3_128_digest
 
 from slackwater import program
-from slackwater.client.recall.files import Files, Unknown
+from slackwater.client.recall.files import Files, PlainURL, Unknown
 from slackwater.client.recall.modules import Modules
 from slackwater.client.recall.values import Seen, look_at, without_tokens
 from slackwater.graph import Batch
@@ -44,6 +44,7 @@ class Name(NamedTuple):
     code: int
     is_lasting: bool  # another process could give the same
     parts: Sequence[Seen] = ()  # its own that matter
+    has_url: bool = False  # a plain one, as has a task before it, so it is not lasting
 
     def packed(self) -> bytes:
         return NAME.pack(self.form, self.files, self.code)
@@ -82,6 +83,7 @@ class Namer:
     def _name(self, task: TaskSpec) -> Name:
         self._parts, self._strings = [], []
         forms, files, code, is_lasting = [], [], [self._surroundings], True
+        has_url = False
         for key in [task.key] if task.literal else task.deps:
             if seen := self.literals.get(key):
                 forms.append(seen.digest)
@@ -91,6 +93,7 @@ class Namer:
                 files.append(name.files)
                 code.append(name.code)
                 is_lasting &= name.is_lasting
+                has_url |= name.has_url
             else:
                 forms.append(key.to_bytes(8))
         if task.literal or task.sections:
@@ -105,15 +108,16 @@ class Namer:
         try:
             files.append(self._files.stamp(parts) if parts else 0)
             is_lasting &= not any(each.is_nameless for each in parts)
-        except Unknown:
-            is_lasting = False
+        except Unknown as error:
+            is_lasting, has_url = False, has_url or type(error) is PlainURL
         code += (each.code for each in parts if each.code)
         if not is_lasting:
             form = secrets.token_bytes(len(form))
         self._forms[form] += 1
         if (count := self._forms[form]) > 1:  # two equal calls may each draw their own numbers
             form = _form((form, count))
-        return Name(form, hash(tuple(sorted(files))), hash(tuple(sorted(code))), is_lasting, parts)
+        digests = hash(tuple(sorted(files))), hash(tuple(sorted(code)))
+        return Name(form, *digests, is_lasting, parts, has_url)
 
     def _meet(self, seen: Seen) -> bytes:
         if seen.matters:

@@ -22,9 +22,9 @@ from slackwater.client.recall.modules import Modules, digest_of
 from slackwater.client.recall.values import look_at
 from slackwater.client.session.state import Session
 from slackwater.dask_compat.diverting import divert
-from slackwater.protocol.recall import MOST_RECORDED, Notes
+from slackwater.protocol.recall import FORM_BYTES, MOST_RECORDED, Notes, Spent, Written
 from slackwater.protocol.scripts import CHANGES_VARIABLE, REPLAY_VARIABLE
-from slackwater.system.changes import REMOVED, Changes, log_change
+from slackwater.system.changes import Changes, ask_to_remove
 from slackwater.system.imports import after_import
 from slackwater.system.portable import after_fork
 
@@ -38,8 +38,8 @@ class Replay:
         self.is_looking = run > 1
         self.named = 0  # tasks
         self.repeats = Counter[bytes]()  # of the names that it has looked for
+        self.spent = Counter[bytes]()  # forms of `once` tasks that have run, until taken over
         self.changes = Changes()
-        self.reported = 0  # the end of the latest removal that the scheduler has been told of
         self._notes: FileNotes | None = None
         self._began, self._sizes = time.time(), 0
         self.set_up: int = 0  # a digest of what it has given its tasks by other ways, in order
@@ -54,10 +54,14 @@ class Replay:
     def notes(self, session: Session) -> FileNotes:
         with self.lock:
             if self._notes is None:
-                stored = (
-                    session.ask("recall", {"step": Notes(self.script)}) if self.run > 1 else b""
+                stored, written, spent = (
+                    session.ask("recall", {"step": step(self.script)}) if self.run > 1 else b""
+                    for step in (Notes, Written, Spent)
                 )
-                self._notes = FileNotes(stored, self._began)
+                self.spent.update(
+                    spent[at : at + FORM_BYTES] for at in range(0, len(spent), FORM_BYTES)
+                )
+                self._notes = FileNotes(stored, written, self._began)
             return self._notes
 
     def size(self, session: Session, numbers: list[int]) -> list[int]:
@@ -152,6 +156,6 @@ def note_shared(step: Any) -> None:
 
 
 def note_undoing() -> None:
-    """The script has changed something that its tasks may have changed too."""
+    """The script is about to change something that its tasks may have changed too."""
     if current is not None:
-        log_change(REMOVED, "")
+        ask_to_remove()

@@ -33,9 +33,9 @@ from slackwater.protocol.base import basis_of, session_of
 from slackwater.protocol.clients import Submit, TaskSpec, Want
 from slackwater.protocol.kits import read_kit
 from slackwater.protocol.recall import FOUND, NAMED, OUTCOMES, Finding
-from slackwater.protocol.scripts import Undone
 from slackwater.serialization import class_data
 from slackwater.serialization.class_news import Bulletin
+from slackwater.system.changes import note_submission
 from slackwater.system.collector import collector_paused
 
 SURVEY_SECONDS = 5.0  # for which a script goes by one look at its modules and others' uploads
@@ -82,10 +82,14 @@ class Submission:
     def batches(self, batches: Iterable[Batch], kept: Collection[int] = ()) -> Iterator[Batch]:
         """Those that are left to send. The literals that are `kept` are sent even if none is."""
         run, named = self._replay, map(self._named, batches)
-        self._report_removals()
+        if run:
+            with run.lock:
+                run.changes.read()
         if self._is_cached or (run and run.is_looking):
             with collector_paused():
                 named = iter(self._without_known(list(named), kept))  # type: ignore[assignment]
+        elif run and run.spent:
+            named = map(self._refuse_second_runs, named)
         return map(partial(self._hold_inputs, run), named) if run and run.unheld else named
 
     def sign(self, submit: Submit, batch: Batch) -> None:
@@ -93,6 +97,7 @@ class Submission:
         if batch.tasks and self._is_cached:  # with a count of none, the names still matter
             submit.recalled, self._untold = self._untold or {steps.HITS: 0}, {}
         if (run := self._replay) and self._notes and batch.tasks:
+            note_submission(max(task.key for task in batch.tasks))
             with run.lock:
                 submit.script, submit.run = run.script, run.run
                 submit.file_notes = self._notes.take_new()
@@ -129,7 +134,6 @@ class Submission:
                 if not run.read.isdisjoint(seen.writes):
                     run.read.clear()
                     replay.note_undoing()
-                    self._report_removals()
                 run.written.update(seen.writes)
                 for path in seen.reads:
                     while path not in run.read:
@@ -141,7 +145,6 @@ class Submission:
         if self._notes and self._notes.has_reread:  # so the next run must write both again
             self._notes.has_reread = False
             replay.note_undoing()
-            self._report_removals()
         if not (self._notes and self._notes.overwritten):
             return
         paths, self._notes.overwritten = self._notes.overwritten, set()
@@ -153,12 +156,26 @@ class Submission:
                     "it had read it. Submit it again, and write each version to a new place"
                 )
 
-    def _report_removals(self) -> None:
-        if run := self._replay:
-            with run.lock:
-                if (place := run.changes.read()) > run.reported:
-                    self._session.ask("script", {"step": Undone(run.script, run.runner, place)})
-                    run.reported = place
+    def _refuse_second_runs(self, batch: Batch) -> Batch:
+        """Of `once` calls that an earlier run made, and that this one could not take over."""
+        spent = self._replay.spent if self._replay else ()
+        for task in batch.tasks if spent else ():
+            if self.namer.names[task.key].form in spent:
+                raise ClusterError(
+                    f"this script can't go on from its earlier run, as the `once` task {task.name} "
+                    "would run twice. Its files or surroundings have changed, or the script has "
+                    "rewritten or removed a file. Check what the task did, then submit a script "
+                    "for the rest"
+                )
+        return batch
+
+    def _note_taken_over(self, run: Replay, keys: Iterable[int]) -> None:
+        with run.lock:
+            for form in (self.namer.names[key].form for key in keys):
+                if run.spent[form] > 1:
+                    run.spent[form] -= 1
+                else:
+                    del run.spent[form]
 
     def _hold_inputs(self, run: Replay, batch: Batch) -> Batch:
         if taken := run.unheld.intersection(key for task in batch.tasks for key in task.deps):
@@ -186,7 +203,10 @@ class Submission:
                     self._count(task, text, known)
         self._take(tasks, outputs, known, findings, needed)
         needed.difference_update(known)
-        left = [self._rest_of(batch, needed, known) for batch in batches]
+        if self._replay and self._replay.spent:
+            ended = (e for e in known.keys() & findings if findings[e][2] != Finding.UNFINISHED)
+            self._note_taken_over(self._replay, ended)
+        left = [self._refuse_second_runs(self._rest_of(each, needed, known)) for each in batches]
         if self._outcomes and not needed:  # so that there is a job to report on
             left = list(compile_literals([(steps.HITS, None)], self._session.reserve))
             left[0].outputs = {}
@@ -196,8 +216,8 @@ class Submission:
 
     def _count(self, task: TaskSpec, text: str, known: dict[int, int]) -> None:
         if task.options and task.options.cache:
-            if not self.namer.names[task.key].is_lasting:
-                text = OUTCOMES[Finding.UNNAMED]
+            if not (name := self.namer.names[task.key]).is_lasting:
+                text = OUTCOMES[Finding.PLAIN_URL if name.has_url else Finding.UNNAMED]
             elif text == steps.HITS and task.key not in known:
                 text = OUTCOMES[Finding.FAILED]
             self._outcomes[text] += 1
@@ -265,7 +285,6 @@ class Submission:
                 known = self._matched(tasks, findings, anew | writers)
                 if overwrite:
                     overwrite.go_ahead()
-                    self._report_removals()
         return known
 
     def _matched(
@@ -299,15 +318,17 @@ class Submission:
             return False
         if touched and not touched.isdisjoint(paths):
             return False
-        if finding == Finding.HAD_EFFECT:
-            run.left.update(path for each in name.parts for path in (*each.paths, *each.writes))
-            for path in sorted(self._notes.grown.intersection(paths)):
-                self._notes.grown.discard(path)
-                run.say(
-                    f"{path} has grown since an earlier run. That is taken for its tasks' work, "
-                    "so those with side effects don't run again, even if they only read it"
-                )
         doubted = self._notes.doubted.intersection(paths)
+        if finding == Finding.HAD_EFFECT:
+            for path in sorted(itertools.filterfalse(self._notes.is_tasks_work, doubted)):
+                if self._notes.knows_writes or self._real(path) in run.changes.appended:
+                    return False
+                raise ClusterError(
+                    f"this script can't go on from its earlier run, as {path} has changed since a "
+                    "task with side effects was given it. That may be the work of a task that "
+                    "didn't finish, or whose files can't be listed. Submit the script again"
+                )
+            run.left.update(path for each in name.parts for path in (*each.paths, *each.writes))
         return finding == Finding.UNFINISHED or doubted <= run.left
 
     def _take(

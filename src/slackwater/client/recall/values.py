@@ -8,7 +8,7 @@ import re
 from bisect import bisect_left
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from itertools import accumulate, islice
+from itertools import accumulate
 from pathlib import PurePath
 from types import CodeType, FunctionType
 from typing import Any
@@ -48,12 +48,16 @@ class Seen:
     digest: bytes = b""
     code: int = 0  # a digest of the user's modules that it names
     paths: list[str] = field(default_factory=list)  # strings that may be those of files
+    addresses: list[str] = field(default_factory=list)  # the URLs in its columns
+    beside: list[str] = field(default_factory=list)  # those paths that may be a reader's own
     reads: list[str] = field(default_factory=list)  # that one of Dask's readers opens
     trees: list[tuple[Any, str]] = field(default_factory=list)  # whole folders, with their systems
     writes: list[str] = field(default_factory=list)  # the files or folders of Dask's writers
-    system: Any = None  # fsspec's, that it reads through
+    systems: dict[int, Any] = field(default_factory=dict)  # fsspec's, that it reads through, by id
     listed: list[tuple[str, Any]] = field(default_factory=list)  # on S3, with sizes and ETags
     is_listed: bool = False
+    has_own_system: bool = False  # one of those is not a reader's
+    is_opaque: bool = False  # it has a file system of Arrow's own, which gives no ETags
     is_nameless: bool = False
     inputs: list[int] = field(default_factory=list)  # of a subgraph, in the order of their use
     stamp: int | None = None  # of its local files, for `Files`
@@ -61,18 +65,23 @@ class Seen:
     @property
     def matters(self) -> bool:
         """Beyond its digest."""
-        has_files = self.paths or self.reads or self.trees or self.writes or self.system
-        return bool(has_files or self.code or self.is_listed or self.is_nameless)
+        has_files = self.paths or self.reads or self.trees or self.writes or self.systems
+        has_objects = self.addresses or self.is_listed or self.is_opaque
+        return bool(has_files or has_objects or self.code or self.is_nameless)
 
     def add(self, other: Seen) -> None:
         self.code = hash((self.code, other.code)) if other.code else self.code
         self.paths += other.paths
+        self.addresses += other.addresses
+        self.beside += other.beside
         self.reads += other.reads
         self.trees += other.trees
         self.writes += other.writes
-        self.system = self.system or other.system
+        self.systems |= other.systems
         self.listed += other.listed
         self.is_listed |= other.is_listed
+        self.has_own_system |= other.has_own_system
+        self.is_opaque |= other.is_opaque
         self.is_nameless |= other.is_nameless
 
     def add_strings(self, strings: Iterable[str], modules: Modules, are_data: bool = True) -> None:
@@ -116,7 +125,9 @@ def look_at(value: Any, modules: Modules) -> Seen:
     if seen.reads or seen.writes:
         seen.paths = [each for each in seen.paths if each not in (*seen.reads, *seen.writes)]
     if seen.writes:
-        seen.system = None
+        seen.systems = {}
+    if _READER in strings or seen.trees or reducer.has_reader:
+        seen.beside, seen.is_opaque, seen.has_own_system = seen.paths, False, False
     return seen
 
 
@@ -133,7 +144,7 @@ def _strings_if_plain(value: Any) -> list[str] | None:
     return strings
 
 
-def _strings_in(stream: bytes) -> list[str]:
+def strings_in(stream: bytes) -> list[str]:
     found: dict[str, None] = {}
     for match in _TEXT.finditer(stream):
         start = match.start() + (2 if match[1] else 5)
@@ -146,7 +157,7 @@ class _Reducer:
     """What it writes is never loaded."""
 
     def __init__(self) -> None:
-        self.seen = Seen()
+        self.seen, self.has_reader = Seen(), False
         self._kinds: dict[type, set[tuple[str, str]]] = {}
         self._keys: dict[str, None] = {}  # the names in those of the Dask tasks that it holds
 
@@ -161,7 +172,7 @@ class _Reducer:
         stream = b"".join(data.parts[:count])
         for part in data.parts[count:]:
             digest.update(part)
-        strings = [each for each in _strings_in(stream) if each not in self._keys]
+        strings = [each for each in strings_in(stream) if each not in self._keys]
         for number, name in enumerate(self._keys):
             if len(text := name.encode(errors="surrogatepass")) in range(SHORTEST_KEY, 256):
                 start = pickle.SHORT_BINUNICODE + bytes([len(text)])
@@ -181,19 +192,33 @@ class _Reducer:
             seen.paths.append(os.path.expanduser(value))
         names = self._kinds.get(kind) or self._kinds.setdefault(kind, names_of(kind))
         if ("fsspec", "AbstractFileSystem") in names:
-            seen.system = seen.system or value
+            seen.systems[id(value)], seen.has_own_system = value, True
         elif ("fsspec", "OpenFile") in names:
             (seen.reads if "r" in value.mode else seen.writes).append(value.path)
             if hasattr(value, _LISTED):
                 seen.is_listed = True
                 seen.listed.append((value.path, value.listed))
+            if type(value).__module__.startswith(("fsspec", "slackwater")):
+                # Its system is left out, so that it is met again if the task has it by itself too.
+                make, (system, *rest) = value.__reduce__()
+                if not hasattr(system, "fs"):  # nor is that a layer over another
+                    seen.systems[id(system)] = system
+                    return make, (serialize(system).tobytes(), *rest)
         elif ("dask", "FragmentWrapper") in names:
             from fsspec.implementations.arrow import ArrowFSWrapper
 
+            self.has_reader = True
             seen.reads.append(value.fragment.path)
-            seen.system = seen.system or ArrowFSWrapper(value.fragment.filesystem)
+            system = ArrowFSWrapper(value.fragment.filesystem)
+            seen.systems[id(system)] = system
+        elif ("dask", "ParquetFunctionWrapper") in names:
+            self.has_reader = True
+        elif ("pyarrow", "FileSystem") in names:  # a PyFileSystem has one of fsspec's
+            seen.is_opaque |= kind.__name__ not in ("LocalFileSystem", "PyFileSystem")
         elif not _COLUMNS.isdisjoint(names):
-            seen.paths += (paths := _paths_in_column(value))
+            paths, addresses = _paths_in_column(value)
+            seen.paths += paths
+            seen.addresses += addresses
             seen.is_nameless |= len(paths) > MOST_IN_COLUMN
         elif ("zarr", "Array") in names:
             self._note_array(value)
@@ -220,8 +245,8 @@ class _Reducer:
         self.seen.is_nameless |= root is None and type(store).__name__ != "MemoryStore"
 
 
-def _paths_in_column(column: Any) -> list[str]:
-    """Its text that has a slash, but for addresses. NumPy's and Arrow's is in no pickle."""
+def _paths_in_column(column: Any) -> tuple[list[str], list[str]]:
+    """Its text that has a slash: paths, and URLs. NumPy's and Arrow's is in no pickle."""
     if hasattr(column, "dtype"):
         texts = column.ravel().tolist() if column.dtype.kind in "UST" else []
     elif "string" in str(column.type) and not column.type.num_fields:
@@ -232,8 +257,10 @@ def _paths_in_column(column: Any) -> list[str]:
     else:
         texts = []
     found = (os.fsdecode(each) for each in texts if isinstance(each, str | bytes))
-    paths = (each for each in found if "/" in each and "://" not in each.removeprefix("file://"))
-    return list(islice(dict.fromkeys(paths), MOST_IN_COLUMN + 1))
+    paths, addresses = list[str](), list[str]()
+    for each in dict.fromkeys(each for each in found if "/" in each):
+        (addresses if "://" in each.removeprefix("file://") else paths).append(each)
+    return paths[: MOST_IN_COLUMN + 1], addresses
 
 
 def _parts_of(function: FunctionType) -> tuple[Any, ...]:

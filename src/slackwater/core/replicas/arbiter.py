@@ -193,7 +193,7 @@ class Arbiter:
         for key in list(worker.asked):
             self.answered(worker, key)
         for number in [number for number, each in self._rounds.items() if each.voucher is worker]:
-            self._give_up(number, f"{worker.name} left before it could vouch")
+            self._give_up(number, f"{worker.name} left before it could confirm its copy")
 
     def _settle(self, drop: _Drop, voucher: Worker, confirmed: int | None) -> None:
         """`confirmed` is the number of the copy that the voucher found whole, if it found one."""
@@ -204,10 +204,10 @@ class Arbiter:
             return
         vouches = voucher in holders and holders[voucher] == confirmed
         if vouches and self._spare_copies(result, worker) >= 0:
-            self.commit(result, worker, f"{drop.reason}; {voucher.name} vouched for its copy")
+            self.commit(result, worker, f"{drop.reason}; {voucher.name} confirmed its copy")
         elif voucher in holders or not self.drop(result, worker, drop.reason):
             # A voucher that has lost its own copy meanwhile is replaced by another.
-            self.keep(result, worker, f"{voucher.name} could not vouch for its copy")
+            self.keep(result, worker, f"{voucher.name} could not confirm its copy")
 
     def _take(self, number: int, key: int) -> list[_Drop]:
         asked = self._rounds[number]

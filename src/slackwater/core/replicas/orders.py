@@ -357,4 +357,6 @@ class Orders:
         if self._store.takes_from(worker):
             return False
         is_alone = not (self._cluster.staying or self._bequests.is_asked(worker))
+        # What has been released goes as soon as that is on disk.
+        is_alone = is_alone and not any(map(self._cluster.lingering.get, worker.held.values()))
         return now - since > ORDER_SECONDS or is_alone or is_last

@@ -41,6 +41,7 @@ from slackwater.core.scheduler.tasks.rescue import remake_awaited, remake_silent
 from slackwater.core.scheduler.tasks.retries import Retries
 from slackwater.core.scheduler.tasks.saving import Saving
 from slackwater.core.scheduler.tasks.second_runs import SecondRuns
+from slackwater.core.scheduler.tasks.setbacks import Setbacks
 from slackwater.core.scheduler.tasks.transitions import Transitions
 from slackwater.core.scheduler.workers.environments import Environments
 from slackwater.core.scheduler.workers.membership import Membership
@@ -107,13 +108,14 @@ class Engine:
             cluster, states, generations, failures, arbiter
         )
         self.exchanges.used_up = checkpoints.exchange_ended
-        self.saving = saving = Saving(cluster, facts, lifecycle)
+        self.saving = saving = Saving(cluster, facts, lifecycle, self.quota)
         self.keeping = keeping = Keeping(cluster, facts, self.quota, saving)
         self.delivery = Delivery(cluster, facts, lifecycle, failures, saving)
         self.batches = Batches(cluster, facts, lifecycle, failures, forgetting, gangs)
         self.capacity = capacity = Capacity(cluster, states, failures, placement, reservations)
         gangs.has_room, capacity.fetching = capacity.admits_ranks, lifecycle.fetching
         gangs.ended = capacity.quota.gang_ended
+        self.setbacks = Setbacks(cluster, states.chores, failures)
         self.probes = Probes(cluster)
         self.printing, self.recording = Printing(cluster), Recording(cluster)
         self.claims = claims = Claims(
@@ -194,7 +196,7 @@ class Engine:
             workers.Seceded: outcomes.seceded,
             workers.Describe: outcomes.describe,
             Restarting: self.second_runs.offspring.restarting,
-            Intent: partial(record_intent, cluster),
+            Intent: partial(record_intent, cluster, facts),
             Recorded: self.recording.asked,
             ScriptEnded: lambda _, ended: self.recording.script_ended(ended),
             Renew: self.leases.renew,
@@ -327,6 +329,7 @@ class Engine:
         if self.reservations.busy:
             booked = self.reservations.assignments()
             self.outcomes.start_reserved(booked, set(filter(self.reservations.goes_ahead, booked)))
+            self.membership.fit_wide_tasks()
         self.placement.steal()
 
     def validate(self) -> None:
@@ -380,6 +383,7 @@ class Engine:
         if self.storing.is_on:
             self.storing.cycle(self.capacity.holds_any_back)
         self.capacity.cycle(elapsed)
+        self.setbacks.cycle(self.capacity.quota.is_crowded)
         self.environments.tick()
         if cluster.now - self._placed >= 2 * cluster.linger:  # it has little news any sooner
             self._placed = cluster.now

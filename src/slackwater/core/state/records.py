@@ -23,13 +23,13 @@ from slackwater.core.state.native import native, native_type
 from slackwater.core.state.needs import Needs
 from slackwater.core.state.slowness import Slowness as Slowness
 from slackwater.core.state.users import User
+from slackwater.core.state.worker_status import WorkerStatus
 from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Options, ToClient
-from slackwater.protocol.coordination import Process
 from slackwater.protocol.observing import Sighting
 from slackwater.protocol.pauses import FULL_OF_TASKS, HUNG_DISK
 from slackwater.protocol.views import GroupReport, JobError
-from slackwater.protocol.workers import Health, ToWorker
+from slackwater.protocol.workers import ToWorker
 
 # A task's states, which `core.scheduler.tasks.transitions` explains. They are plain integers in
 # this order because they are compared several times for each event.
@@ -147,7 +147,7 @@ class Task:
     worker: Worker | None  # where it is queued or running
     made: bool  # it has finished at some time
     has_effect: bool  # it has finished, and was declared or seen to write
-    is_built_on: bool  # something that can't be undone is known to have come from it
+    is_built_on: bool  # something that can't be undone has come from it: see `BuiltOn`
     failure: Failure | None
     sent_to: int | None  # the worker's process that this scheduler last had run it
 
@@ -413,65 +413,20 @@ class Wait(Enum):
 
 
 @dataclass(slots=True, eq=False, repr=False)
-class Worker:
+class Worker(WorkerStatus):
     """One incarnation of a worker: a reconnection makes a new record."""
 
-    name: str
-    address: str
-    host: str
-    process: int
-    slots: int  # without those that strays take, but at least 1
-    memory_limit: int
-    versions: dict[str, str]
-    health: Health
-    heard: float = 0.0  # on the clock of time spent listening
-    resources: dict[str, float] = field(default_factory=dict)
-    identity: Process | None = None
-    alive: bool = True
-    open: bool = True  # alive, and not paused, silent, retiring or shunned
-    silent: bool = False  # for longer than between two heartbeats, though it is not yet given up
-    environment: str = ""  # as `environment_of` gives it
-    zone: str = ""
-    domain: str = field(init=False)  # see `core.state.domains`
-    retiring: bool = False
-    shunned: bool = False  # its data links or its tasks fail, so it gets no work for a while
-    shunned_for: str = ""
-    times_shunned: int = 0
-    missed: bool = False  # while it was shunned, by a task that no other worker can run
-    unreachable: bool = False  # the scheduler has lately failed to read from it
     outbox: list[ToWorker] = field(default_factory=list)
     struck: list[tuple[int, int]] = field(default_factory=list)  # not yet sent
     held: ByKey[Result] = field(default_factory=ByKey)  # its copies, oldest first
     on_disk: set[int] = field(default_factory=set)
-    in_memory: int = 0
-    spilled_bytes: int = 0  # of the results in `on_disk`
-    capacity: int = 0  # for results in memory and on disk, short of pausing
     assigned: ByKey[Task] = field(default_factory=ByKey)  # its window: running or queued there
-    busy_since: float = 0.0  # when it last finished a task, or was sent one while it had none
-    slow: Slowness | None = None  # see `core.state.speeds`, which keeps the next three as well
-    spared: Slowness | None = None  # that, or a lagging disk or link: it passes tasks on
-    pace: float = 1.0  # its latest tasks' time over their siblings',
-    pace_lapses: float = 0.0  # and until when that is held against it
-    one_slow_task: bool = False  # is all that its pace rests on, so the task may be to blame
-    computing: float = 0.0  # the share of its running tasks that lately wanted a core
-    fetched_far: bool = False  # from another machine, so its network rate is that of the link
     seceded: dict[int, Task] = field(default_factory=dict)  # running there, and taking none
     runs: ByKey[Attempt] = field(default_factory=ByKey)  # of both kinds
     strays: dict[int, Attempt] = field(default_factory=dict)
-    stray_slots: int = 0
-    all_slots: int = field(init=False)
-    lease_ends: float = float("-inf")  # the latest that it was granted; a truce may go on longer
     incoming: dict[int, Worker | None] = field(default_factory=dict)  # the sender, once chosen
     asked: dict[int, int] = field(default_factory=dict)  # sizes of Acquires not yet answered
-    asked_bytes: int = 0
-    refused_at: float = float("-inf")  # a task, for lack of room
-    declined_at: float = float("-inf")
-    disk_failed_at: float = float("-inf")  # as its latest such Offer said
-    sending: int = 0
     dropped: dict[int, None] = field(default_factory=dict)  # its latest drops
-
-    def __post_init__(self) -> None:
-        self.all_slots, self.domain = self.slots, self.host
 
     def task(self, key: int) -> Task | None:
         return self.assigned.get(key) or self.seceded.get(key)
@@ -483,29 +438,8 @@ class Worker:
         return self.slow is not None and self.slow.disk > 1 and result.key in self.on_disk
 
     @property
-    def slowness_text(self) -> str:
-        slow = self.slow._replace(tasks=1.0) if self.slow and self.one_slow_task else self.slow
-        if slow is None or max(slow) == 1:
-            return ""
-        is_cpu = slow.tasks > 1 and self.computing > 0.5
-        return f"its CPU is slow or shared: {slow}" if is_cpu else str(slow)
-
-    @property
-    def stored(self) -> int:
-        return self.in_memory + self.spilled_bytes
-
-    @property
     def has_tasks(self) -> bool:
         return bool(self.assigned or self.seceded or self.strays)
-
-    @property
-    def is_taken_by_strays(self) -> bool:
-        return self.stray_slots >= self.all_slots
-
-    @property
-    def load(self) -> float:
-        """The share of its room for results that is taken or promised."""
-        return (self.in_memory + self.asked_bytes) / (self.health.room or self.memory_limit)
 
     @property
     def worth_waiting_for(self) -> bool:

@@ -196,7 +196,7 @@ class StoredScript(Struct, array_like=True):
     seconds: float | None = None  # of the runs that are over. Folders before format 6 lack it
     running_since: float = 0.0
     undone: dict[int, int] = {}  # for each session, the last key whose effects may be gone
-    undone_by: tuple[int, int] = (0, 0)  # the runner and the place in its log
+    undone_by: tuple[int, int] = (0, 0)  # the runner and the place among its submissions
 
 
 class StoredCache(Struct, array_like=True):

@@ -37,11 +37,14 @@ class Acting:
         need, count = self._needs.get(task.run.group, 0), self._slots.count
         return count > 1 and need > self._store.ledger.usable // count
 
+    def need_of(self, task: Task) -> int:
+        return self._needs.get(task.run.group, task.scratch)
+
     def to_come(self, slot: Process) -> int:
         """How much more its running task may yet take."""
         task, now, usable = slot.task, self._store.now, self._store.ledger.usable
         assert task is not None
-        known = self._needs.get(task.run.group, task.scratch)
+        known = self.need_of(task)
         if (left := slot.base + known + known // 8 - slot.held) <= 0 and slot.is_growing(now):
             return usable
         if known > self._slots.small_grant:

@@ -9,6 +9,7 @@ from slackwater.config.limits import GIB, MIB
 from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker.disk import AT_LIMIT
 from slackwater.core.worker.effects import Busy, Copy, Exit, Stranded
+from slackwater.core.worker.events import PartStored
 from slackwater.core.worker.store import Store
 
 WRITES_AT_ONCE = 4_096
@@ -24,14 +25,15 @@ class Departure:
 
     A worker that later starts in the same folder offers what was written. The deadline ends the
     wait for tasks, for the scheduler and for a disk that refuses writes, but not the writing.
-    While it `awaits_tasks`, a running task puts the deadline off, but not the writing either.
+    While it `is_patient`, a running task or a handover that advances puts the deadline off, but
+    not the writing either.
     """
 
     def __init__(
         self, store: Store, settings: WorkerSettings, running: Callable[[], Sized]
     ) -> None:
         self.deadline = self._halfway = inf  # until it has begun
-        self.awaits_tasks = settings.drain_timeout == inf
+        self.is_patient = settings.drain_timeout == inf
         self._store, self._running = store, running
         self._timeout = settings.handover_timeout
         self._released = False  # the scheduler will take no more
@@ -44,6 +46,7 @@ class Departure:
         self._listed_for = -1, -1  # the last copy's number, and the bytes written by then
         self._written, self._writing_since, self._was_writing = 0, 0.0, False
         self._copies, self._stalled_since = -1, 0.0
+        self._parts: set[tuple[int, int, bool]] = set()  # stored since it began
 
     def begin(self, released: bool, is_at_risk: bool = False) -> None:
         self._is_at_risk |= is_at_risk
@@ -52,11 +55,22 @@ class Departure:
         self._halfway = min(self._halfway, self._store.now + self._timeout / 2)
         self._listed_at = -inf
 
+    def part_stored(self, stored: PartStored) -> None:
+        """Each counts once, so a store that keeps failing the same result is no progress."""
+        part = stored.key, stored.part, stored.is_reread
+        if self.deadline < inf and part not in self._parts:
+            self._parts.add(part)
+            self._put_off()
+
+    def _put_off(self) -> None:
+        if self.is_patient and not self._released:
+            self.deadline = self._store.now + self._timeout
+
     def advance(self, has_tasks: bool) -> bool:
         """True once the worker may exit."""
         store = self._store
-        if self.awaits_tasks and not self._released and self._running():
-            self.deadline = store.now + self._timeout
+        if self._running() or len(store.copies) < self._copies:
+            self._put_off()
         if not self._released and store.now >= self.deadline:
             self._is_overdue = True
             self.begin(released=True)

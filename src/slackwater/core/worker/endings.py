@@ -359,6 +359,7 @@ class Endings:
         report = link.Erred(task.run.key, failure, task.run.number, is_final, outgrown=outgrown)
         if raised:
             report.left_files, report.sent = raised.left_files, raised.sent
+            report.wrote = raised.wrote
         if failure.cause is Cause.NO_ROOM and not is_final:  # which is no outcome, but a refusal
             if task.has_begun:
                 self._warn(task, "may start again elsewhere, because its worker had no room")

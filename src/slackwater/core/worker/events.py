@@ -133,6 +133,14 @@ class Sent(Struct, gc=False):
     damaged: bool  # it was read from disk, and failed its checksum
 
 
+class PartStored(Struct, gc=False):
+    """Of a result that is on its way to the store, one more part has been written or read back."""
+
+    key: int
+    part: int
+    is_reread: bool = False
+
+
 class Doubted(Struct, gc=False):
     """Part of a copy could not be read, or failed its checksum. A Check will tell which."""
 
@@ -183,7 +191,7 @@ class Ended(Struct, gc=False):
 
 
 NodeEvent = Found | Connected | Signal | Rates | Measured | Unfreed
-PeerEvent = Received | Requested | Lagging | Sent | Awaited | Truce
+PeerEvent = Received | Requested | Lagging | Sent | PartStored | Awaited | Truce
 CopyEvent = Written | Shrinks | Flushed | Loaded | Checked | PeerEvent | Doubted | ReadBack
 Event = (
     ToWorker

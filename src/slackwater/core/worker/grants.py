@@ -228,7 +228,7 @@ class Grants:
         """
         ledger, slots = self._ledger, self._slots
         is_large = wanted - slot.base > ledger.usable // (4 * slots.count)
-        if not (is_large and slot.task and slot.task.must_go_on):
+        if not (is_large and slot.task and slot.task.must_go_on) or self._may_meet(slot, wanted):
             return False
         to_come, taken = 0, wanted + pinned_bytes(slots.all) + ledger.heap
         for each in slots.everyone:
@@ -241,6 +241,23 @@ class Grants:
                 taken += each.allowance
         taken += max(slots.free_slots, 0) * ledger.usable // (2 * slots.count)  # as may be lent
         return to_come > max(ledger.usable - taken, 0)
+
+    def _may_meet(self, slot: Process, wanted: int) -> bool:
+        """Whether a similar task has long stayed at about this size, which all of them could have.
+
+        It may be waiting for the others, so they don't take turns on the way there. If they are
+        known to need more, one must first have waited in vain.
+        """
+        tasks = {each: each.task.run.group for each in self._slots.all if each.task}
+        similar = [each for each, group in tasks.items() if group == tasks.get(slot)]
+        is_known = slot.task and self._tasks.acting.need_of(slot.task) > self._slots.small_grant
+        if is_known and all(each.in_vain_since < each.started for each in similar):
+            return False
+        since = self._store.now - MOST_WAIT_SECONDS
+        resting = (e for e in similar if not e.request and max(e.started, e.rose_at) <= since)
+        level = max((each.held - each.base for each in resting), default=0)
+        fits = sum(each.base + level for each in similar) <= self._ledger.usable
+        return fits and wanted - slot.base <= level * 3 // 2
 
     def _extra(self, slot: Process, need: NeedMemory) -> int:
         """More than was asked for, so that a growing task asks seldom. It can be taken back."""

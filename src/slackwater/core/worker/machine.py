@@ -55,7 +55,7 @@ LEAST_LINGER, MOST_LINGER, LINGER_SHARE = 0.002, 0.1, 0.4  # seconds, and of the
 REGRANT_SECONDS = 1.0  # at least, for which a process may go from task to task on one grant
 MANY_OFFERS, RARE_REGRANT_SECONDS = 4, 4.0  # a slot, which would all have to be offered again
 # These change nothing that a worker with plenty on offer must decide at once.
-_ROUTINE = {Run, link.Free, events.Written, events.Loaded, events.Measured}
+_ROUTINE = {Run, link.Free, events.Written, events.Loaded, events.Measured, events.PartStored}
 _ROUTINE |= {link.Source, events.Received, events.Requested, events.Sent, Lease, Stamps}
 
 
@@ -136,6 +136,7 @@ class WorkerMachine:
             events.Written: lambda it: store.written(it.copy, it.error, it.packed_size, it.is_kept),
             events.Shrinks: lambda it: store.shrinks(it.copy, it.estimate),
             events.Flushed: lambda it: store.flushed(it.copy, it.error),
+            events.PartStored: self._departure.part_stored,
             events.Unfreed: self._warming.punch_again,
             events.Loaded: self._rereading.loaded,
             events.Checked: self._rereading.checked,
@@ -316,7 +317,7 @@ class WorkerMachine:
             case events.Signal.TERMINATED | events.Signal.DISMISSED:
                 self.health.draining = True
                 self.health.dismissed |= event is events.Signal.DISMISSED
-                self._departure.awaits_tasks &= event is events.Signal.TERMINATED
+                self._departure.is_patient &= event is events.Signal.TERMINATED
                 self._departure.begin(released=False)
                 self._report_health()
             case events.Signal.REPLACED:

@@ -119,12 +119,19 @@ class Paging:
                 self._slots.tell(slot, Allow(slot.allowance, slot.denied))
             elif short > step and not take_back(self._slots, short, slot):
                 self._slots.shrink_idle()
-                self._store.evict(short - self._ledger.available)
+                self._store.evict(short - self._ledger.available, self._kept_beside(slot))
         if abs((size := min(size, slot.allowance)) - window.size) > step or not window.size:
             slot.pager.window = replace(window, size=size)
             self._slots.tell(slot, slot.pager.window)
         elif slot.allowance > window.size + 2 * step and not slot.request:
             self._slots.recount(slot, older_than=RECOUNT_SECONDS)
+
+    def _kept_beside(self, slot: Process) -> set[int] | None:
+        """The inputs that stay in memory: all but those that only it takes, and has let go of."""
+        uses, inputs = self._store.uses, slot.task.stored if slot.task else ()
+        own = {each.key for each in inputs if uses.get(each.key) == 1}
+        own -= {each.key for each in slot.next_inputs}
+        return uses.keys() - own if own else None
 
     def note(self, slot: Process, paged: Paged) -> str:
         """Returns why its task can't go on, if it can't."""

@@ -68,6 +68,8 @@ class Task(Struct, gc=False, eq=False):
         run = self.run
         size = ORDER_BYTES + len(run.payload) + len(run.progress)
         is_plain = not (run.sets_up or run.bulk or run.outline or self.stepwise)
+        if run.gpus or run.slots > 1:
+            is_plain = False
         for each in run.inputs:
             if each.data is not None:
                 size += PLACED_BYTES + len(each.data)
@@ -144,6 +146,8 @@ class Task(Struct, gc=False, eq=False):
         order.logs, order.repeatable, order.fence = run.logs, run.repeatable, run.fence
         order.repeats, order.progress = run.repeats, run.progress
         order.group, order.rings = run.group, run.urgent or run.depth > 0
+        if run.devices or run.slots > 1:
+            order.equipment = run.slots, run.devices
         is_known = run.size_hint and not self.reasons
         order.need = run.most_scratch + run.size_hint + self.cold_bytes if is_known else -1
         return order

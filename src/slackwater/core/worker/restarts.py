@@ -21,7 +21,7 @@ OVERREACHED = (
 class Reason(Enum):
     """The most times for one task, what it fails with after that, and the user's words for it."""
 
-    MOVED = 1_000, Cause.CRASHED, "its process became a holder, or had a changed value"
+    MOVED = 1_000, Cause.CRASHED, "its process was kept to share a value, or had changed one"
     OVERHELD = 10, Cause.CRASHED, "its worker was frozen or cut off for longer than its lease"
     HUNG_DISK = 10, Cause.CRASHED, "its worker's spill disk had stopped answering"
     UNRETURNED = 1, Cause.CRASHED, "it had lent its slot while it read, and did not get one back"

@@ -24,8 +24,9 @@ LEFT_BEHIND = 16 * MIB  # by earlier tasks in a waiting task's process: more is 
 PATIENCE_SECONDS = 3.0  # for which waiting tasks may keep memory from others
 RELIEF_SECONDS = 0.5  # for what one task gave up to reach the others
 OUSTING_SECONDS = 2 * MOST_WAIT_SECONDS  # within which a task is ousted, if any may be
+CALL_SECONDS = 30.0  # for which a call waits for a task in a home, which may be waiting for it
 _TIED = (
-    "must run in the process that set up the plugin {}, where another task is waiting. Declare "
+    "must run in the process that set up the plugin {}, where another task {}. Declare "
     "that plugin's scope, so that tasks can have processes of their own"
 )
 
@@ -39,6 +40,7 @@ class Seceding:
         self._endings = tasks.endings
         self._refused = 0  # the latest task to be refused, which returns if nowhere has room
         self._stuck_for = self._ticked_at = 0.0
+        self._held_calls: dict[Task, float] = {}  # for how long
 
     def advance(self) -> None:
         """Lets only deeper tasks start while waiting ones hold much."""
@@ -52,6 +54,7 @@ class Seceding:
         now = self._store.now
         # A waiting process is answered and asks again, so one look may miss that it is stuck.
         elapsed, self._ticked_at = min(now - self._ticked_at, 1.0), now
+        self._refuse_calls(elapsed)
         is_stuck = self._is_stuck(stalled)
         self._stuck_for = max(self._stuck_for + (elapsed if is_stuck else -elapsed), 0)
         if is_stuck and self._stuck_for > PATIENCE_SECONDS:
@@ -83,21 +86,36 @@ class Seceding:
                 return task
         return None
 
+    def _behind_homes(self) -> list[tuple[Task, Process, str]]:
+        """Queued tasks that need a busy home, each with that and with its tied plugin."""
+        setup = self._slots.setup
+        return [
+            (task, home, plugin_name(line.tied[0]))
+            for home in self._slots.all
+            if home.is_home and (line := setup.lines.get(home.line))
+            for task in self._slots.queue
+            if setup.present_line(task.run.user) is line and setup.goes_home(task.run, line)
+        ]
+
     def _kept_from_home(self) -> list[tuple[Task, str]]:
-        """Likewise, each with the tied plugin that is the cause. Any may be what that waits for."""
-        setup, found = self._slots.setup, []
-        for home in self._slots.all:
-            if home.is_home and (home.has_seceded or home.is_blocked):
-                line = setup.lines[home.line]
-                is_long = self._store.now > home.started + PATIENCE_SECONDS
-                found += [
-                    (task, plugin_name(line.tied[0]))
-                    for task in self._slots.queue
-                    if (is_long or task.run.depth > _depth(home))
-                    and setup.present_line(task.run.user) is line
-                    and setup.goes_home(task.run, line)
-                ]
-        return found
+        """Those that a task which is seen to wait may be waiting for."""
+        since = self._store.now - PATIENCE_SECONDS
+        return [
+            (task, plugin)
+            for task, home, plugin in self._behind_homes()
+            if (home.has_seceded or home.is_blocked)
+            and (home.started < since or task.run.depth > _depth(home))
+        ]
+
+    def _refuse_calls(self, elapsed: float) -> None:
+        """A wait on a file or a socket is not seen, so a call's own wait has a limit."""
+        held, self._held_calls = self._held_calls, {}
+        for task, _, plugin in self._behind_homes():
+            if task.run.sets_up:
+                self._held_calls[task] = held.get(task, 0.0) + elapsed
+                if self._held_calls[task] > CALL_SECONDS:
+                    text = _TIED.format(plugin, f"has kept it waiting for {CALL_SECONDS:g} s")
+                    self._endings.end(task, Failure(Cause.REFUSED, text))
 
     def _break_deadlock(self, stalled: bool) -> None:
         """By the gentlest means. Of the seceded tasks at one depth, the oldest always stays."""
@@ -108,7 +126,7 @@ class Seceding:
             return self._endings.end(task, Failure(Cause.NO_ROOM, reason))
         if kept_out := self._kept_from_home():
             for task, plugin in kept_out:
-                self._endings.end(task, Failure(Cause.NO_ROOM, _TIED.format(plugin)))
+                self._endings.end(task, Failure(Cause.NO_ROOM, _TIED.format(plugin, "is waiting")))
             return
         depths = Counter(map(_depth, slots.seceded))
         hungry = [each.task for each in slots.all if each.task and each.waiting_since is not None]

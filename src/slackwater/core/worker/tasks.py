@@ -327,6 +327,7 @@ class Tasks:
             sent=result.sent,
             paged=paged,
             cut=result.cut,
+            wrote=result.wrote,
         )
         self.reports.add_finish(done)
         self._outbox.append(done)

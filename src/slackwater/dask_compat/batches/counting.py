@@ -1,4 +1,4 @@
-"""First steps of reductions that are exact from each batch's own: counts, and the first rows."""
+"""First steps of reductions that are exact from each batch's own: counts, and a few rows."""
 
 from __future__ import annotations
 
@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
-from slackwater.dask_compat.batches.partitions import Spooled
+from slackwater.dask_compat.batches.partitions import Spacing, Spooled
 from slackwater.exchange.slices import CannotSliceError
 
 _COUNTS_SORT = "stable" if int(pd.__version__.partition(".")[0]) >= 3 else "quicksort"
@@ -33,6 +33,25 @@ def cut_head(task: Any, values: dict[Any, Any]) -> Any:
     if count < 0 or rows.sample.index.nlevels > 1 or rows.spacing.has_freq:
         raise CannotSliceError
     return task({key: next(rows.slices([0, min(count + 2, len(rows))]))})
+
+
+def cut_extremes(task: Any, values: dict[Any, Any]) -> Any:
+    """The cutter of `nlargest` or `nsmallest`, by one key. Each batch's own are the candidates."""
+    (key, rows), count = _large_input(task, values), task.kwargs["n"]
+    is_flat = rows.sample.index.nlevels == 1 and not rows.spacing.has_freq
+    if not is_flat or rows.in_rows or not 0 < count < len(rows) // len(rows.counts) // 4:
+        raise CannotSliceError
+    candidates = Spooled(Spacing())
+    candidates.spacing.is_even = False
+    for batch in rows.batches():
+        candidates.add(batch.take(np.sort(task({key: batch.reset_index(drop=True)}).index)))
+    if len(candidates) <= count:  # pandas would take another way
+        raise CannotSliceError
+    top = task({key: candidates.whole()})
+    if rows.spacing.is_range:  # what is taken of which may be one
+        labels = rows.spacing.as_range(top.index.name)
+        top.index = labels.take(labels.get_indexer(top.index))
+    return top
 
 
 def cut_value_counts(task: Any, values: dict[Any, Any]) -> Any:

@@ -11,7 +11,12 @@ from dask.dataframe.dask_expr._merge import BlockwiseMerge
 from dask.utils import M, methodcaller
 from pandas.api.types import is_list_like, is_scalar
 
-from slackwater.dask_compat.batches.counting import cut_count, cut_head, cut_value_counts
+from slackwater.dask_compat.batches.counting import (
+    cut_count,
+    cut_extremes,
+    cut_head,
+    cut_value_counts,
+)
 from slackwater.dask_compat.batches.explosions import Explosion
 from slackwater.dask_compat.batches.grouping import Distinct, Groups
 from slackwater.dask_compat.batches.joins import Join
@@ -125,6 +130,8 @@ def _by_counts(expr: Any) -> Cutter | None:
     is_series = type(expr.frame._meta) is pd.Series
     if expr.kind is _reductions.Len or (expr.kind is _reductions.Count and is_series):
         return cut_count
+    if expr.kind in (_reductions.NLargest, _reductions.NSmallest):
+        return cut_extremes if len(_listed(expr.chunk_kwargs.get("columns"))) == 1 else None
     return cut_value_counts if expr.kind is _reductions.ValueCounts and is_series else None
 
 

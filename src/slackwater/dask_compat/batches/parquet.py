@@ -150,6 +150,8 @@ class _Parquet(File):
                 raise CannotSliceError
             if not is_spoilt:
                 has_given, count = True, len(self.witnesses or ())
+                if count and self._finds_categories(table.schema):
+                    raise CannotSliceError
                 both = pa.concat_tables([self.witnesses, table]) if count else table
                 frame = self._converted(part, lambda *_, both=both, **__: both).iloc[count:]
                 if labels is not None:
@@ -161,6 +163,11 @@ class _Parquet(File):
             if len(self.parts) > 1 or any(each.name == "category" for each in empty.dtypes):
                 raise CannotSliceError
             yield empty
+
+    def _finds_categories(self, schema: Any) -> bool:
+        """Those that are not stored come in the order of the rows, which witnesses would upset."""
+        names = self.reader.common_kwargs.get("categories") or ()
+        return any(e.name in names and not pa.types.is_dictionary(e.type) for e in schema)
 
     def _labels(self, schema: Any, path: str, groups: Any, is_scanned: bool) -> Any:
         """None if they are stored. A range in the footer counts if it is as long as the table."""

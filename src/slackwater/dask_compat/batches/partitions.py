@@ -213,7 +213,7 @@ class Spooled(Partition):
         self.sample: Any = None  # with no rows only if no batch has any
         self.in_rows: set[int] = set()
         self.counts: list[int] = []  # of the batches that have rows
-        self._spool, self._numbers = Spool(), list[int]()
+        self.spool = Spool()
         self._coders = Coder(with_index=False), Coder(with_index=True)
         self._levels: Any = None  # an index with the latest
         self._layouts: list[tuple[Any, sharing.Groups]] = []  # the distinct ones
@@ -223,12 +223,12 @@ class Spooled(Partition):
         if self.sample is None or (len(batch) and not self.counts):
             self.sample = first_row(batch)
         if len(batch):
-            before = self._spool.size
+            before = self.spool.size
             if self._again is None:
                 self._store(batch)
             has_levels = self._levels is not None  # which batches share, and the spool counts
             plain = sizes.bytes_of(batch.reset_index(drop=True) if has_levels else batch)
-            self.size += max(plain, self._spool.size - before)
+            self.size += max(plain, self.spool.size - before)
             self.counts.append(len(batch))
         if batch.ndim == 2 and shows_layout:
             groups = sharing.groups_of(batch)
@@ -240,6 +240,12 @@ class Spooled(Partition):
 
     def __reduce__(self) -> tuple[Any, ...]:
         return whole_of, (self.whole(),)
+
+    def keep(self) -> None:
+        """Stores the batches that were only noted."""
+        batches, self._again = self._again() if self._again else (), None
+        for batch in filter(len, batches):
+            self._store(batch)
 
     @property
     def is_on_disk(self) -> bool:
@@ -260,18 +266,18 @@ class Spooled(Partition):
         if isinstance(index, pd.MultiIndex) and batch is not index:
             if self._levels is None or not have_same_levels(index, self._levels):
                 self._levels = index[:0]
-                self._numbers.append(self._spool.add(_Levels(self._levels)))
+                self.spool.add(_Levels(self._levels))
             batch, codes = batch.reset_index(drop=True), list(index.codes)
         spaced = index_of(batch) if is_spaced(index_of(batch)) else None
-        if self._spool.is_slow and (coder := self._coders[spaced is None]).takes(batch):
+        if self.spool.is_slow and (coder := self._coders[spaced is None]).takes(batch):
             ((_, batch),) = coder.sections(batch)
-        self._numbers.append(self._spool.add((batch, spaced, codes)))
+        self.spool.add((batch, spaced, codes))
 
     def _read(self) -> Iterator[Any]:
         if self._again:
             yield from filter(len, self._again())
         like = None
-        for stored in self._spool.read(self._numbers):
+        for stored in self.spool.read(range(len(self.spool.lengths))):
             if type(stored) is _Levels:
                 like = stored.index
                 continue

@@ -23,8 +23,10 @@ from slackwater.dask_compat.batches.partitions import (
     first_row,
     have_same_types,
     numbered,
+    whole_of,
 )
 from slackwater.dask_compat.batches.pipeline import Pipeline
+from slackwater.dask_compat.batches.stored import opened
 from slackwater.exchange import sharing
 from slackwater.exchange.slices import CannotSliceError, Side, are_even
 from slackwater.task.data.unloaded import Unloaded, loaded, takes_unloaded
@@ -32,6 +34,7 @@ from slackwater.task.worker import let_go_of_inputs, note_cut
 
 PARTS = "parts"  # the key of a pipeline's input that is several partitions
 MOST_WITNESSES = 256
+MOST_PINNED = 0.55  # of a task's room, for a part that stays where it is stored
 LEAST_FREED = 4 * MIB  # in the mean part, since each costs a millisecond or two
 
 
@@ -121,23 +124,45 @@ def concatenated(parts: list[Any]) -> Any:
 
 def _joined(parts: tuple[Any, ...], copies: int) -> Any:
     size = sum(each.size for each in parts if type(each) is Unloaded)
+    if not copies or copies * size <= sizes.room():
+        parts = tuple(opened(loaded(each)) for each in parts)
+        if Spooled not in map(type, parts):
+            return list(parts)
+    if len(parts) == 1 and type(only := opened(loaded(parts[0]))) is Spooled:
+        only.spool = only.spool.copy()
+        return only
     witnesses: list[Any] = []
-    while copies * size > sizes.room():
+    while True:
         try:
             return _spooled(parts, witnesses)
         except AgainError:
             continue
         except CannotSliceError:
-            break
-    return list(map(loaded, parts))
+            return [whole_of(opened(loaded(each))) for each in parts]
+
+
+def _pieces(parts: tuple[Any, ...], counts: list[int]) -> Iterator[Any]:
+    """The parts that have rows, or their batches. Notes how many rows each has."""
+    for part in parts:
+        if len(rows := opened(loaded(part))):
+            counts.append(len(rows))
+            if type(part) is Unloaded and type(rows) is Spooled and _is_in_the_way(rows):
+                rows.spool = rows.spool.copy()
+                part.let_go()
+            yield from rows.batches() if type(rows) is Spooled else [rows]
+        del rows
+
+
+def _is_in_the_way(stored: Spooled) -> bool:
+    """Of the work on its batches."""
+    return sum(stored.spool.lengths) > sizes.room() * MOST_PINNED
 
 
 def _spooled(parts: tuple[Any, ...], witnesses: list[Any]) -> Spooled:
     """Each part is joined to the *witnesses*: a row of each form that parts have."""
     spooled, in_rows, is_spoilt = Spooled(Spacing()), None, False
-    joined, began = 0, time.perf_counter()
-    for part in filter(len, map(loaded, parts)):
-        joined += 1
+    counts, began = list[int](), time.perf_counter()
+    for part in _pieces(parts, counts):
         if type(part) not in (pd.DataFrame, pd.Series):
             raise CannotSliceError
         row = first_row(part)
@@ -161,7 +186,7 @@ def _spooled(parts: tuple[Any, ...], witnesses: list[Any]) -> Spooled:
         del part
     if is_spoilt:
         raise AgainError
-    if joined < 2:
+    if len(counts) < 2:
         raise CannotSliceError
     spooled.in_rows = in_rows or set()
     note_cut(len(spooled.counts), 0, time.perf_counter() - began)

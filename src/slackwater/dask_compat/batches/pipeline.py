@@ -28,6 +28,7 @@ from slackwater.dask_compat.batches.partitions import (
     index_of,
     whole_of,
 )
+from slackwater.dask_compat.batches.stored import as_part
 from slackwater.dask_compat.marks import same
 from slackwater.exchange import sharing
 from slackwater.exchange.notes import is_spaced
@@ -65,6 +66,7 @@ class Pipeline:
     cutters: dict[Any, Cutter]
     may_spool: bool = False  # its result, since the only user can take a `Spooled`
     is_written: bool = False  # and that user is a writer
+    is_part: bool = False  # of a concatenation, which can take it as stored batches
     light: tuple[Any, ...] = ()  # the steps that only pick columns, or move labels
     splits: Any = None  # the key of its source, if a step makes lists of their words
 
@@ -84,6 +86,8 @@ class Pipeline:
             self._run(key, left.pop(key), values, left, last)
             for each in values.keys() - {last}.union(*map(_dependencies, left.values())):
                 del values[each]
+        if self.is_part:
+            return as_part(values[last])
         return values[last] if self.may_spool else whole_of(values[last])
 
     def _follow(self, key: Any, values: Values, left: Values, last: Any) -> None:

@@ -89,6 +89,7 @@ class Pipelines:
         self.renamed: dict[str, str] = {}  # partitions that may not be frames need other keys
         self._pipelines: dict[str, tuple[Pipeline, list[Any]]] = {}  # see `_pipeline`
         self._tables: set[str] = set()  # the names of lookup tables that may be large files
+        self._parts: set[str] = set()  # the names of those that may be stored as batches
         self._inside: set[str] = set()  # the names of the expressions that have no tasks
         self._are_split = _split_ones(exprs)
         by_name = {each._name: each for each in exprs}
@@ -163,7 +164,7 @@ class Pipelines:
         elif type(at) is Each:
             raise Irregular
         else:
-            parts = _parts(source, at)
+            parts = _parts(source, self.renamed.get(source.frame._name, source.frame._name), at)
             yield Task((name, at), in_turn, pipeline, _copies(source), *keys, *map(TaskRef, parts))
 
     def _pipeline(self, plan: _Plan) -> tuple[Pipeline, list[Any]]:
@@ -202,7 +203,8 @@ class Pipelines:
             tasks,
             {key: each for key, each in labels.items() if each is not None},
             {key: each for key, each in cutters.items() if each is not None},
-            may_spool=last in self.renamed,
+            may_spool=last in self.renamed and last not in self._parts,
+            is_part=last in self._parts,
             is_written=last in self.renamed and ToParquetData in map(type, self._users[last]),
             light=tuple((each._name, 0) for each in members if type(each) in steps.LIGHT),
             splits=(source._name, 0) if any(map(steps.splits, members)) else None,
@@ -267,10 +269,22 @@ class Pipelines:
         self._inside |= {each._name for each in (*members, *plan.sides)}
         self._inside -= {each._name for each in results}
         self.sides.update([each.frame._name for each in plan.sides], [expr._name] * is_shuffle)
+        if is_joined:
+            self._take_in_batches(expr.frame, members[1])
         if may_spool and merges and merges[0].npartitions > last.npartitions:
             self._tables.add(last._name)
         if may_spool:
             self.renamed[last._name] = _other_name(last._name, self._shuffles.get(expr._name, ""))
+
+    def _take_in_batches(self, parts: Any, next_step: Any) -> None:
+        """The order of a concatenation's levels depends on where its parts end."""
+        name, plan = parts._name, self._plans.get(parts._name)
+        if not plan or len(plan.results) > 1 or len(users := self._users[name]) > 1:
+            return
+        is_reset = type(next_step) is _expr.ResetIndex and len(self._users[users[0]._name]) == 1
+        if is_reset or parts._meta.index.nlevels == 1:
+            self._parts.add(name)
+            self.renamed[name] = _other_name(name, self._shuffles.get(name, ""), "stored")
 
     def _leave_spooled(self, name: str) -> bool:
         """Of a fused expression's last member, whose key is its own affair."""
@@ -406,11 +420,14 @@ def _branches(tree: Any, branches: list[tuple[Any, list[Any]]]) -> Iterator[Any]
     options = tree.combine_kwargs or {}
     task = Task("branch", of_parts, partial(tree.combine, **options), TaskRef(PARTS))
     cutter = of_reduction(tree, options)
-    is_grouped = type(cutter) is Groups and not cutter.counts_distinct
-    cutters: dict[Any, Any] = {task.key: cutter} if is_grouped else {}
-    pipeline = Pipeline([PARTS], {task.key: task}, {}, cutters)
+    is_cut = type(cutter) is Groups and not cutter.counts_distinct
+    if type(cutter) is Distinct:  # whose branches only concatenate
+        meta, cutter = tree.frame._meta, cut_parts
+        is_cut = meta.index.nlevels == 1 and not has_arrows_floats(meta)
+    cutters: dict[Any, Any] = {task.key: cutter} if is_cut else {}
+    pipeline = Pipeline([PARTS], {task.key: task}, {}, cutters, is_part=is_cut)
     for key, parts in branches:
-        copies = _copies(tree) if is_grouped else 0
+        copies = _copies(tree) if is_cut else 0
         yield Task(key, in_turn, pipeline, copies, *map(TaskRef, parts))
 
 
@@ -419,6 +436,6 @@ def _copies(expr: Any) -> int:
     return 10 if expr.frame._meta.index.nlevels > 1 else 6 if type(expr) is TreeReduce else 2
 
 
-def _parts(concatenation: Any, at: int) -> list[Any]:
+def _parts(concatenation: Any, name: str, at: int) -> list[Any]:
     start, stop = concatenation._partitions_boundaries[at : at + 2]
-    return [(concatenation.frame._name, each) for each in range(start, stop)]
+    return [(name, each) for each in range(start, stop)]

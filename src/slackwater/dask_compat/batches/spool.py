@@ -19,7 +19,7 @@ import numpy as np
 
 from slackwater.config.limits import GIB, MIB, PAGE
 from slackwater.dask_compat.batches import sizes
-from slackwater.serialization import deserialize, serialize
+from slackwater.serialization import Serialized, deserialize, serialize
 from slackwater.task import scratch
 from slackwater.task.data.disk import write_all
 from slackwater.task.worker import note_cut
@@ -41,6 +41,18 @@ class Spool:
         self._waited = 0.0  # seconds, for writes
         self._threads = ThreadPoolExecutor(THREADS)  # which start as they are needed
 
+    @classmethod
+    def of(cls, values: list[memoryview]) -> Spool:
+        """Only reads these bytes, as `stored` gave them."""
+        spool = cls()
+        spool._held = dict(enumerate(values))
+        spool._spans = list(enumerate(map(len, values)))
+        return spool
+
+    @property
+    def lengths(self) -> list[int]:
+        return [size for _, size in self._spans]
+
     @property
     def is_on_disk(self) -> bool:
         return self._descriptor is not None
@@ -52,8 +64,18 @@ class Spool:
 
     def add(self, value: Any) -> int:
         """Returns its number. It is copied, so that no larger array stays alive for its sake."""
-        stored, at = serialize(value), 0
-        pages = self._held[self.size] = _pages(stored.size)
+        return self._add(serialize(value))
+
+    def copy(self) -> Spool:
+        """With bytes of its own."""
+        spool = Spool()
+        for each in self.stored(range(len(self._spans))):
+            spool._add(Serialized([each], len(each)))
+        return spool
+
+    def _add(self, stored: Serialized) -> int:
+        pages, at = _pages(stored.size), 0
+        self._held[self.size] = pages
         for part in stored.parts:
             pages[at : (at := at + len(part))] = part
         self._spans.append((self.size, stored.size))
@@ -64,9 +86,13 @@ class Spool:
         return len(self._spans) - 1
 
     def read(self, numbers: Iterable[int]) -> Iterator[Any]:
+        return (deserialize(each, copy=not self.is_on_disk) for each in self.stored(numbers))
+
+    def stored(self, numbers: Iterable[int]) -> Iterator[memoryview]:
+        """Those values' bytes."""
         if not self.is_on_disk:
             for offset, size in map(self._spans.__getitem__, numbers):
-                yield deserialize(self._held[offset][:size], copy=True)
+                yield self._held[offset][:size]
             return
         if self._held:
             self._write_held()
@@ -77,10 +103,10 @@ class Spool:
             ahead += size * bool(coming)
             coming.append((self._threads.submit(self._read, offset, size), size))
             while ahead > sizes.batch_bytes() // 2:
-                yield deserialize(coming.popleft()[0].result())
+                yield coming.popleft()[0].result()
                 ahead -= coming[0][1]
         while coming:
-            yield deserialize(coming.popleft()[0].result())
+            yield coming.popleft()[0].result()
 
     def _write_held(self) -> None:
         if self._descriptor is None:

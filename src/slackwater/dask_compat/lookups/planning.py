@@ -17,6 +17,7 @@ from dask.dataframe.dask_expr._shuffle import AssignPartitioningIndex
 from dask.task_spec import DataNode, Task, TaskRef
 from dask.tokenize import tokenize
 
+from slackwater.dask_compat.cached_frames import with_cache
 from slackwater.dask_compat.expansion.frames import uniform
 from slackwater.dask_compat.lookups import labels, merging, series
 from slackwater.dask_compat.lookups.broadcasts import broadcast_layer
@@ -33,7 +34,7 @@ def expressions(top: Any) -> list[Any]:
     waiting, sifted = [top], sifted_sides(top)
     while waiting:
         if (expr := waiting.pop())._name not in found:
-            expr = found[expr._name] = _planned(expr, sifted)
+            expr = found[expr._name] = _planned(with_cache(expr), sifted)
             waiting += expr.dependencies()
     return list(found.values())
 

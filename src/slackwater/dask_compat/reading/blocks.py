@@ -8,6 +8,8 @@ from __future__ import annotations
 from types import FunctionType
 from typing import Any
 
+import dask
+from dask.delayed import delayed
 from dask.tokenize import normalize_token
 from fsspec.core import OpenFile, get_fs_token_paths
 
@@ -44,6 +46,10 @@ def install(core: Any) -> None:
     divert(core.read_bytes, _read_bytes)
 
 
+def install_for_json(module: Any) -> None:
+    divert(module.read_json.__wrapped__, _read_json)
+
+
 def install_in_tasks(core: Any) -> None:
     divert(core.read_block_from_file, _read_block)
 
@@ -52,6 +58,23 @@ def _read_bytes(original: Any, /, *args: Any, **kwargs: Any) -> Any:
     if not is_on():
         return original(*args, **kwargs)
     names = original.__globals__ | {"OpenFile": _open_file, "get_fs_token_paths": _find_files}
+    return FunctionType(original.__code__, names, None, original.__defaults__)(*args, **kwargs)
+
+
+def _read_json(original: Any, /, *args: Any, **kwargs: Any) -> Any:
+    """Dask gives each file's task the paths of all, for a column that is seldom wanted."""
+
+    def with_less(read: Any) -> Any:
+        def call(*given: Any, **named: Any) -> Any:
+            *first, column, path, paths, options = given
+            paths = paths if column else None
+            return delayed(read)(*first, column, path, paths, options, **named)
+
+        return call
+
+    if not is_on() or dask.config.get("delayed_pure", False):  # then they seed a sort
+        return original(*args, **kwargs)
+    names = original.__globals__ | {"delayed": with_less}
     return FunctionType(original.__code__, names, None, original.__defaults__)(*args, **kwargs)
 
 

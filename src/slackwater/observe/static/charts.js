@@ -21,7 +21,7 @@ const CHARTS = [
   { title: "Finishing", format: count, least: 1, series: [["finished", "tasks/s", "results"]] },
   {
     title: "Moving", format: perSecond, least: 2 ** 20,
-    series: [["copied", "copied", "copies"], ["exchanged", "exchanged", "results"]],
+    series: [["copied", "copied", "copies"], ["exchanged", "shuffled", "results"]],
   },
   {
     title: "Spilling", format: perSecond, least: 2 ** 20,

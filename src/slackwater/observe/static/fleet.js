@@ -32,7 +32,7 @@ export function drawMachines(machines, time) {
     ["in trouble, then holding the most", (machine) => [machine.host, ...troubles(machine)], "name"],
     ["workers", (machine) => count(machine.workers), "number"],
     ["memory", (machine) => `${size(machine.used)} of ${size(machine.memory_limit)}`, "number"],
-    ["packed", (machine) => size(machine.packed), "number"],
+    ["compressed", (machine) => size(machine.packed), "number"],
     ["on disk", (machine) => size(machine.on_disk), "number"],
     ["spilling now", spillRates(machines, time), "number"],
     ["spilled", (machine) => size(machine.spilled), "number"],
@@ -66,7 +66,7 @@ export function drawWorkers({ workers, lost, time }) {
     ["memory", live((worker) => `${size(used(worker))} of ${size(worker.memory_limit)}`), "number"],
     ["results", live((worker) => size(worker.in_memory)), "number"],
     ["in tasks", live((worker) => size(worker.task_memory)), "number"],
-    ["packed", live((worker) => size(worker.packed)), "number"],
+    ["compressed", live((worker) => size(worker.packed)), "number"],
     ["on disk", live((worker) => size(worker.on_disk)), "number"],
   ]);
 }

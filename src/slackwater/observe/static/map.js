@@ -79,7 +79,7 @@ export class MemoryMap {
     const memory = () =>
       `${size(used(worker))} of ${size(worker.memory_limit)} (results ${size(worker.in_memory)}, ` +
       `tasks ${size(worker.task_memory)}, overhead ${size(worker.overhead)}), ` +
-      `${size(worker.packed)} packed, ${size(worker.on_disk)} on disk, ${count(worker.tasks)} tasks, `;
+      `${size(worker.packed)} compressed, ${size(worker.on_disk)} on disk, ${count(worker.tasks)} tasks, `;
     const text = worker
       ? `${worker.name} at ${worker.address}: ${worker.state === "lost" ? "" : memory()}` +
         `${worker.state}${worker.why && `: ${worker.why}`}`

@@ -44,13 +44,13 @@ function drawFigures({ workers, users, totals, started }) {
     workers: count(workers.length),
     "slots with tasks": `${count(busy)} of ${count(sum(workers, (worker) => worker.slots))}`,
     memory: `${size(sum(workers, used))} of ${size(sum(workers, (each) => each.memory_limit))}`,
-    packed: size(sum(workers, (worker) => worker.packed)),
+    compressed: size(sum(workers, (worker) => worker.packed)),
     "on disk": size(sum(workers, (worker) => worker.on_disk)),
     "tasks finished": count(totals.tasks_finished),
     recomputed: count(totals.tasks_recomputed),
     "started again": count(totals.tasks_restarted),
     copied: size(totals.bytes_copied),
-    exchanged: size(totals.bytes_exchanged),
+    shuffled: size(totals.bytes_exchanged),
     spilled: size(totals.bytes_spilled),
   };
   const figure = ([name, value]) => element("div", {}, element("dt", {}, name), element("dd", {}, value));

@@ -18,7 +18,7 @@ function describe(result) {
     result.job && [`${size(result.size)}, from job `, link("job", result.job), ` of ${result.user}`],
     result.error && [element("span", { className: "error" }, result.error)],
     result.exchanged
-      ? [`An exchange of ${size(result.exchanged)}, read from the blocks that it takes`]
+      ? [`A shuffle of ${size(result.exchanged)}, read from the blocks that it takes`]
       : [
           `Held by ${holders.length ? `${count(holders.length)}: ` : "no worker"}`,
           holders.slice(0, MOST_HOLDERS).join(", ") + more(MOST_HOLDERS, holders.length),

@@ -65,6 +65,9 @@ HEAVY_SECONDS = 0.001  # a client whose frame takes longer rests for as long as 
 LONGEST_REST = 16  # times that, while workers queue. A small job's frame may just pass for heavy
 BULK_BYTES = 8 * KIB  # of tasks in a frame, past which a user's clients take turns
 READING_SECONDS = 0.008  # of workers' reports, in one turn of the loop
+# While they queue, a turn reads for this share of their wait, up to so many seconds. Or else tasks
+# that each take several reports would be sent faster than those are read.
+READING_SHARE, LONGEST_READING = 1 / 5, 0.05
 SWEEP_SECONDS = 60.0
 FEW_TASKS = 20_000  # with which a full garbage collection is quick
 MOST_UNSENT = 16 * MIB  # to one client, past which tasks' prints are dropped
@@ -324,11 +327,12 @@ class Scheduler:
         if self._stopped.done():
             return
         began = time.monotonic()
-        self._workers.read(began + READING_SECONDS)
+        reading = min(max(READING_SECONDS, READING_SHARE * self._workers.waited), LONGEST_READING)
+        self._workers.read(began + reading)
         has_news = self._workers.has_news
         behind = has_news or self._workers.queued > 0
         self._read_for += time.monotonic() - began
-        is_early = not has_news and self._read_for < READING_SECONDS
+        is_early = not has_news and self._read_for < reading
         if behind and is_early and began < self._decided + TICK_SECONDS:
             return  # more is on its way up a trunk, and a tick follows if it is not
         began, self._read_for = time.monotonic() - self._read_for, 0.0

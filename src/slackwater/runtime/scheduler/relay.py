@@ -214,7 +214,7 @@ class Relay:
         if as_checksum(digest.intdigest()) != checksum:
             self._journal.literals.distrust(key)
             self._errands.start(self._mend(key, checksum))
-            raise ConnectionError("a literal is damaged")
+            raise ConnectionError("a persisted value is damaged")
 
     async def _from_journal(
         self, key: int, checksum: int, source: Source

@@ -27,16 +27,16 @@ from slackwater.protocol.memory import (
 )
 from slackwater.runtime.measures import process_tree
 from slackwater.runtime.worker.guard import the_guard
-from slackwater.system.build import library
+from slackwater.system.build import NATIVE, library
 from slackwater.system.folders import memory_devices
-from slackwater.system.gate_page import MOST_DEVICES, MOST_READ_BYTES, Page, SizedFile
+from slackwater.system.gate_page import MOST_DEVICES, Page, SizedFile
 from slackwater.system.linux import memfd_create, wake_sleepers
 
 TRIM_LOOKS = 100  # a millisecond apart; a thread that waits for memory may hold malloc's lock
 _UNLIMITED = 1 << 62
 # The maps of a GPU, an RDMA card or a ring of the kernel's. Those write to pages, not to addresses.
 _DEVICE = re.compile(rb" (/dev/(?!shm/|zero)|/\[aio\])")
-_SYSTEMS = b"/etc/", b"/usr/"  # files there are read by libraries
+_SYSTEMS = b"/etc/", b"/usr/", bytes(NATIVE.resolve())  # files there are read by libraries
 _RING = b"anon_inode:[io_uring]"  # uvloop, as in a task's client, has one that only changes epoll
 
 
@@ -165,8 +165,7 @@ class Gate:
         members = page.members[: page.count]
         on_disk = sum(each.on_disk for each in members)
         has_children = any(each.granule and each.pid != page.root for each in members)
-        listed = ctypes.string_at(page.read_paths, min(page.read_bytes, MOST_READ_BYTES))
-        paths = (each for each in listed.split(b"\0")[-2::-1] if not each.startswith(_SYSTEMS))
+        paths = (each for each in reversed(page.read.listed()) if not each.startswith(_SYSTEMS))
         source = next(paths, b"").decode(errors="replace")
         sums = page.paged_in, page.paged_out, page.worked / 1e6
         return Paged(*sums, on_disk, page.paging_error, page.streams, source, has_children)

@@ -23,6 +23,7 @@ class Unloaded:
 
     load: Callable[[], Any]
     size: float  # as it is stored. Infinite if all that is known is that they don't fit together
+    let_go: Callable[[], None] = lambda: None  # of its stored bytes, if they have been copied
 
 
 def loaded(value: Any) -> Any:

@@ -45,6 +45,7 @@ class Buckets:
         def check_and_call(client: Any, operation_name: str, api_params: Any) -> Any:
             if self._effects.replays and operation_name in _UPLOADING:
                 return _as_if_uploaded()
+            self._announce(operation_name, api_params)
             for named in self._at_risk(operation_name, api_params):
                 try:
                     self._check(named, call(client, "HeadObject", named))
@@ -63,6 +64,7 @@ class Buckets:
         async def check_and_call(client: Any, operation_name: str, api_params: Any) -> Any:
             if self._effects.replays and operation_name in _UPLOADING:
                 return _as_if_uploaded()
+            self._announce(operation_name, api_params)
             for named in self._at_risk(operation_name, api_params):
                 try:
                     head = await call(client, "HeadObject", named)
@@ -74,6 +76,13 @@ class Buckets:
             return self._note(operation_name, api_params, answer)
 
         module.AioBaseClient._make_api_call = check_and_call
+
+    def _announce(self, operation: str, request: Any) -> None:
+        for each in _changed_by(operation, request) if operation in _REMOVING else ():
+            self._will_remove(_path(each))
+
+    def _will_remove(self, path: str) -> None:
+        """Only a script has anything to do beforehand."""
 
     def _at_risk(self, operation: str, request: Any) -> list[dict[str, Any]]:
         if not self._effects.is_fenced:
@@ -214,6 +223,7 @@ class Buckets:
 
     def _arrow_removes(self, system: Any, path: str) -> None:
         self._check_with_arrow(system, path)
+        self._will_remove(path)
         self._note_removed(path)
 
     def _arrow_writes(self, system: Any, path: str) -> None:
@@ -262,7 +272,7 @@ def _source(copied: Any) -> str:
 def _changed_by(operation: str, request: Any) -> list[dict[str, Any]]:
     objects = [request] if operation in (*_MAKING, "DeleteObject") else []
     if operation == "DeleteObjects":
-        objects = request["Delete"]["Objects"]
+        objects = request.get("Delete", {}).get("Objects", [])
     return [{"Bucket": request.get("Bucket"), "Key": each.get("Key")} for each in objects]
 
 

@@ -6,7 +6,7 @@ from contextlib import nullcontext
 from types import SimpleNamespace
 from typing import Any
 
-from slackwater.system.changes import REMOVED, WRITTEN, log_change
+from slackwater.system.changes import WRITTEN, ask_to_remove, log_change
 from slackwater.task.effects.buckets import Buckets
 from slackwater.task.effects.databases import Databases
 from slackwater.task.effects.statements import changes_of
@@ -16,8 +16,11 @@ class _Buckets(Buckets):
     def _note_made(self, path: str) -> None:
         log_change(WRITTEN, path)
 
+    def _will_remove(self, path: str) -> None:
+        ask_to_remove(path)
+
     def _note_removed(self, path: str) -> None:
-        log_change(REMOVED, path)
+        """The driver knows."""
 
     def _note_read(self, path: str, signature: str = "") -> None:
         """No reader asks."""
@@ -26,7 +29,7 @@ class _Buckets(Buckets):
 class _Databases(Databases):
     def _check(self, server: object, text: str, dialect: str, tables: Any) -> set[object]:
         if any(changes_of(text, dialect)):
-            log_change(REMOVED, "")
+            ask_to_remove()
         return set()
 
 

@@ -25,6 +25,7 @@ from typing import Any
 
 from slackwater.protocol.base import REPLAYS, Fence
 from slackwater.protocol.slots import stand_ins_of
+from slackwater.protocol.tasks import MOST_WROTE, UNSEEN_FILES, path_digest
 from slackwater.system import listings, writes
 from slackwater.system.gate_page import GATE_VARIABLE
 from slackwater.system.imports import after_import
@@ -92,6 +93,7 @@ class Effects:
             page.effects = page.files_left = page.has_appended = page.has_sent = 0
             ctypes.memset(page.made, 0, ctypes.sizeof(page.made))
         self.made.clear()
+        page.changed.size = 0
         self._databases.has_marked = writes.has_shared = False
 
     def _begin_second_run(self, fence: Fence) -> None:
@@ -120,6 +122,14 @@ class Effects:
         """An open log does not count if the task could then not run again at all."""
         page = self._allowance.page
         return bool(page.files_left > 0 or (page.has_appended and not keeps_results))
+
+    def changed_files(self) -> bytes:
+        """See `Done.wrote`."""
+        if not (changed := self._allowance.page.changed).size:
+            return b""
+        wrote = b"".join(map(path_digest, dict.fromkeys(changed.listed())))
+        is_whole = len(wrote) <= MOST_WROTE and changed.size <= len(changed.text)
+        return wrote if is_whole else wrote[:MOST_WROTE] + UNSEEN_FILES
 
     def clear_stand_ins(self) -> bool:
         """Deletes those that hide real files. False if others are left, so the process must go.

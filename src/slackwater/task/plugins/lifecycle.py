@@ -2,7 +2,7 @@
 
 A base runs both hooks. Its forks inherit what it did, or each run both again if the plugin's scope
 is the process. A plugin with no scope that has more than a fork can inherit is *tied* to the base,
-which then runs the tasks itself, as Dask's worker does. See docs/reference/plugins.md.
+which then runs the tasks itself, as Dask's worker does. See docs/guides/worker-setup.md.
 """
 
 from __future__ import annotations

@@ -42,6 +42,7 @@ SURVEY_SECONDS_A_RECORD = 5e-5
 SURVEYED_A_SLOT = 4  # tasks, in the windows of large results
 MOST_REFUSERS = 64  # workers that must lack room for a task before the rest are assumed to
 RELIEF_SECONDS = 2.0  # after one job has failed, for the room that it frees to reach the others
+MOST_SETBACKS, STANDSTILL_SECONDS = 20, 600.0  # a job must pass both: see `Setbacks`
 
 # --- Keeping results, so that their tasks don't run again
 
@@ -56,8 +57,8 @@ RETRY_INPUTS_SHARE = 1 / 32  # of the workers' room, for the shared inputs of fa
 
 LEAST_LINEAGE = 8 * MIB  # a smaller one is not worth a file and its syncs
 TIMES_RESULT = 2  # that a lineage must cost, so that saving at least halves what is stored
-# A loop whose results are small is also cut by its count of tasks, once in so many rounds.
-LONG_LINEAGE, LEAST_ROUNDS, MOST_LOOP_BYTES = 20_000, 32, 1_024 * MIB
+# A loop is also cut once it has so many rounds, and so many tasks for each LOOP_BYTES of results.
+LONG_LINEAGE, LEAST_ROUNDS, LOOP_BYTES = 20_000, 32, 1_024 * MIB
 TASK_BYTES = 100  # of a task in the state folder, beside its payload
 SAVING_BYTES = 8 * MIB  # of the scheduler's memory, for small results on their way, and for large
 SAVE_BUFFER_BYTES = MIB  # the most that one of them takes, as a larger one is streamed

@@ -274,7 +274,7 @@ class Intake:
             if len(deps := spec.deps) > 1 and len(set(deps)) < len(deps):
                 raise _Refusal(f"the task {spec.name} lists an input twice")
             if deps and spec.literal is not None:
-                raise _Refusal(f"the literal {spec.name} has inputs")
+                raise _Refusal(f"the persisted value {spec.name} has inputs")
             if spec.options and (gang := spec.options.gang) and (gang[1] < 1 or spec.sections):
                 raise _Refusal(f"the task {spec.name} can't be in a gang of {gang[1]}")
             if spec.options and (team := spec.options.team) and not 0 <= team[0] < team[1]:

@@ -12,7 +12,7 @@ from typing import Any
 
 from msgspec.structs import asdict, replace
 
-from slackwater.config.limits import HEARTBEAT_SECONDS, SCRIPT_PLACES
+from slackwater.config.limits import HEARTBEAT_SECONDS, SCRIPT_PLACES, SLOTS
 from slackwater.core.replicas.orders import Order, OrderFailed
 from slackwater.core.scheduler.accounts import is_running, job_view
 from slackwater.core.scheduler.accounts.outlook import Outlook
@@ -291,7 +291,9 @@ class Reports:
     def describe(self, worker: Worker) -> dict[str, Any]:
         return {**asdict(worker.health), **asdict(self._worker_view(worker))} | {
             "versions": worker.versions,
-            "resources": {k: n for k, n in worker.resources.items() if k != SCRIPT_PLACES},
+            "resources": {
+                k: n for k, n in worker.resources.items() if k not in (SCRIPT_PLACES, SLOTS)
+            },
         }
 
     def _worker_view(self, worker: Worker) -> views.WorkerView:
@@ -307,7 +309,7 @@ class Reports:
             worker.host,
             "silent" if silent else state,
             paused,
-            worker.slots,
+            min(worker.slots + self._engine.reservations.further_slots(worker), worker.all_slots),
             len(worker.assigned) + len(worker.seceded),
             len(worker.held),
             worker.memory_limit,

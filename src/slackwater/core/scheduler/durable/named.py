@@ -83,6 +83,7 @@ class Named:
             record.cost += len(batch.keys) + BATCH_COST + JOB_COST * (job not in record.jobs)
             record.batches[batch.key] = named
             record.jobs.add(job)
+            self._cluster.recorded.add(batch.key)
         cache = self.cache_of(submit.user)
         for task, name, _ in self.tasks_in(named):
             task.result.mentions += bool(submit.script)
@@ -100,6 +101,7 @@ class Named:
     def batch_gone(self, key: int) -> None:
         if (named := self.batches.pop(key, None)) is None:
             return
+        self._cluster.recorded.discard(key)
         if record := self.records.get(named.script):  # only a standby has yet to let it go
             record.batches.pop(key, None)
             if not record.batches:

@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 from collections.abc import Iterator
+from math import ceil
 
+from slackwater.config.limits import SLOTS
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Task, Worker
 
@@ -63,6 +65,11 @@ def may_move(cluster: Cluster, task: Task, source: Worker, target: Worker) -> bo
     wished = preferred(cluster, task)
     is_welcome = target in wished or source not in wished
     return is_welcome and not task.reserves and eligible(cluster, task, target)
+
+
+def width_of(task: Task) -> int:
+    """The slots that it takes."""
+    return max(ceil(resources_of(task).get(SLOTS, 1)), 1)
 
 
 def has_resources(task: Task, worker: Worker) -> bool:

@@ -10,7 +10,7 @@ from heapq import heappop, heapreplace
 from itertools import islice
 from typing import NamedTuple
 
-from slackwater.config.limits import SCRIPT_PLACES
+from slackwater.config.limits import SCRIPT_PLACES, SLOTS
 from slackwater.core.scheduler.base.tuning import RESERVED_A_SLOT, WORKERS_COMPARED
 from slackwater.core.scheduler.placement import Placements
 from slackwater.core.scheduler.placement.constraints import (
@@ -23,6 +23,7 @@ from slackwater.core.scheduler.placement.constraints import (
     preferred,
     resources_of,
     tied_to,
+    width_of,
 )
 from slackwater.core.scheduler.placement.estimate import ending
 from slackwater.core.scheduler.placement.places import Places
@@ -51,6 +52,12 @@ def _class_of(amount: float) -> int:
     return max(math.frexp(amount)[1], LEAST_CLASS)
 
 
+def _taken(task: Task, name: str, worker: Worker) -> float:
+    """One that has seceded keeps all but its slots, which its children may need."""
+    has_left = name == SLOTS and task.key in worker.seceded
+    return 0.0 if has_left else resources_of(task).get(name, 0.0)
+
+
 def _offer(worker: Worker) -> tuple[str, str]:
     return worker.environment, str(worker.resources)
 
@@ -68,6 +75,7 @@ class Reservations:
         self._placement = placement
         self.booked: dict[Task, Worker] = {}
         self.script_places = Places(cluster)
+        self.resized: dict[Worker, None] = {}  # whose `further_slots` have changed
         self._by_worker: dict[Worker, list[Task]] = {}
         self._by_user: Counter[User] = Counter()
         queue = partial(Queue, None, RESERVING)
@@ -83,7 +91,7 @@ class Reservations:
 
     @property
     def busy(self) -> bool:
-        return bool(self._untried or self._freed or self._awarded)
+        return bool(self._untried or self._freed or self._awarded or self.resized)
 
     def add(self, task: Task) -> None:
         workers = [each.name for each in keepers(task)] or tied_to(task)
@@ -132,7 +140,7 @@ class Reservations:
         strays = filter(None, (each.task for each in worker.strays.values()))
         others = [*self._by_worker.get(worker, ()), *strays, *beside]
         return all(
-            amount + sum(resources_of(other).get(name, 0.0) for other in others)
+            amount + sum(_taken(other, name, worker) for other in others)
             <= worker.resources.get(name, 0.0) * (1 + ROUNDING)
             for name, amount in resources_of(task).items()
         )
@@ -143,6 +151,8 @@ class Reservations:
         self.script_places.book(task, worker)
         self._by_worker.setdefault(worker, []).append(task)
         self._by_user[task.group.session.principal] += 1
+        if width_of(task) > 1:
+            self.resized[worker] = None
 
     def release(self, task: Task) -> None:
         if (worker := self.booked.pop(task, None)) is not None:
@@ -151,7 +161,18 @@ class Reservations:
             if not self._by_worker[worker]:
                 del self._by_worker[worker]
             self._by_user[task.group.session.principal] -= 1
+            if width_of(task) > 1:
+                self.resized[worker] = None
             self._freed[worker] = None
+
+    def further_slots(self, worker: Worker) -> int:
+        """Those that its tasks take, beyond one each."""
+        booked = self._by_worker.get(worker, ())
+        return sum(width_of(each) - 1 for each in booked if each.key not in worker.seceded)
+
+    def seceded(self, task: Task, worker: Worker) -> None:
+        if SLOTS in resources_of(task):
+            self._freed[worker] = self.resized[worker] = None
 
     def stray_ended(self, worker: Worker) -> None:
         if worker.resources and worker.alive:

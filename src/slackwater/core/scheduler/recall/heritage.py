@@ -11,7 +11,8 @@ from slackwater.core.scheduler.engine import Engine
 from slackwater.core.state.records import RUNNING, Result, Session, Task
 from slackwater.protocol.base import Cause, session_of
 from slackwater.protocol.clients import Submit
-from slackwater.protocol.recall import MOST_RECORDED, Finding
+from slackwater.protocol.recall import FORM_BYTES, MOST_RECORDED, Finding
+from slackwater.protocol.tasks import UNSEEN_FILES
 
 MOST_SAVED, LEAST_SAVED = 256 * MIB, 64 * KIB  # of what one fetches, in all and each
 # For which a task that was running when its script was lost may go on, before the next run begins.
@@ -41,6 +42,12 @@ class Index:
             return self.first.get(name)
         further = self.further.get(name, ())
         return further[repeat - 1] if repeat <= len(further) else None
+
+
+def _has_failed(task: Task) -> bool:
+    """Itself, and not through an input."""
+    error = task.result.error
+    return error is not None and error.task == task.name and error.cause is not Cause.CANCELLED
 
 
 class Heritage:
@@ -126,15 +133,39 @@ class Heritage:
         self._indexes[script] = index
         return index
 
+    def written(self, script: int) -> Generator[None, None, bytes]:
+        """A task that has neither returned nor raised may have changed any file."""
+        record, wrote, digests = self._named.records.get(script), self._cluster.wrote, set[bytes]()
+        for count, named in enumerate(list(record.batches.values()) if record else []):
+            for task, _, _ in self._named.tasks_in(named):
+                error = task.result.error
+                if not (
+                    task.made or task.result.literal or (error and error.cause is Cause.RAISED)
+                ):
+                    digests.add(UNSEEN_FILES)
+                digests.add(wrote.get(task.key, b""))
+            if len(named.batch.keys) > 100 or count % 100 == 99:
+                yield
+        return b"".join(sorted(digests))
+
+    def spent(self, script: int) -> Generator[None, None, bytes]:
+        record, forms = self._named.records.get(script), bytearray()
+        for count, named in enumerate(list(record.batches.values()) if record else []):
+            for task, name, _ in self._named.tasks_in(named):
+                if task.is_once and (task.made or _has_failed(task)):
+                    forms += name[:FORM_BYTES]
+            if len(named.batch.keys) > 100 or count % 100 == 99:
+                yield
+        return bytes(forms)
+
     def finding(self, script: int, task: Task) -> Finding | None:
         """None if it is of no use. A `once` task that has failed stays so."""
         result, undone = task.result, self._scripts.all[script].undone
         has_effect = task.has_effect or task.is_writer
         if has_effect and task.key <= undone.get(session_of(task.key), 0):
             return None
-        if (error := result.error) is not None:
-            is_own = error.task == task.name and error.cause is not Cause.CANCELLED
-            return Finding.HAD_EFFECT if task.is_once and is_own else None
+        if result.error is not None:
+            return Finding.HAD_EFFECT if task.is_once and _has_failed(task) else None
         if not task.made:
             return Finding.UNFINISHED
         if has_effect:

@@ -53,6 +53,10 @@ class Recall:
                 record = self._durable.named.records.get(script)
                 batches = sorted(record.batches.values(), key=lambda e: e.at) if record else []
                 return b"".join(each.file_notes for each in batches)
+            case steps.Written():
+                return (yield from self.heritage.written(script))
+            case steps.Spent():
+                return (yield from self.heritage.spent(script))
             case steps.Look():
                 return (yield from self._look(asker, step))
             case steps.Taken(number, outcomes):

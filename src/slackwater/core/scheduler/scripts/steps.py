@@ -67,18 +67,17 @@ class Scripts:
                 self._check_runner(key, runner)
                 self.drivers.change(key, code=code)
                 self.drivers.stop_clock(key, seconds)
-            case steps.Undone(key, runner, place):
+            case steps.Undone(key, runner, place, sent):
                 self._check_runner(key, runner)
-                self._undone(key, runner, place)
+                self._undone(key, runner, place, sent)
         return None
 
-    def _undone(self, key: int, runner: int, place: int) -> None:
-        """Both the script and its driver tell of it."""
+    def _undone(self, key: int, runner: int, place: int, sent: list[int]) -> None:
         told_by, told = self._rows.all[key].undone_by
         if told_by != runner or told < place:
-            record, undone = self._durable.named.records.get(key), dict[int, int]()
-            for each in record.batches.values() if record else ():
-                last = max(each.batch.keys)
+            record, undone = self._durable.named.records.get(key), dict(self._rows.all[key].undone)
+            batches = record.batches.values() if record else ()
+            for last in (*sent, *(max(each.batch.keys) for each in batches)):
                 undone[session_of(last)] = max(last, undone.get(session_of(last), 0))
             self.drivers.change(key, undone=undone, undone_by=(runner, place))
 

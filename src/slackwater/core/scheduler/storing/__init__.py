@@ -1,4 +1,4 @@
-"""The store as one more holder: see docs/reference/store.md and journal/store.md.
+"""The store as one more holder: see docs/guides/store.md and journal/store.md.
 
 Nothing here is on a task's path. It goes round the published results and the store's objects,
 a slice at a tick, and puts right whatever differs from what should be.

@@ -76,6 +76,11 @@ class Measurement:
     def is_current(self) -> bool:
         return all(block.checksum == each for block, each in self.checksums.items())
 
+    @property
+    def needs_asking(self) -> bool:
+        """False while it only waits for sound holders to answer."""
+        return bool(self._unasked) or not all(is_sound(each) for each, _ in self._asked.values())
+
     def ask(self) -> None:
         """About the blocks that can be read, and that no sound holder has been asked about."""
         for number, (holder, blocks) in list(self._asked.items()):

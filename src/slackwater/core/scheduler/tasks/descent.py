@@ -2,10 +2,10 @@
 
 from __future__ import annotations
 
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 
 from slackwater.core.scheduler.tasks.unseen import is_unseen
-from slackwater.core.state.facts import note_built_on
+from slackwater.core.state.built_on import BuiltOn
 from slackwater.core.state.records import RUNNING, Result, Task
 from slackwater.protocol.base import Cause, Failure
 
@@ -27,14 +27,22 @@ def has_made(task: Task) -> bool:
     return bool((task.result.checksum or task.state == RUNNING) and task.deps)
 
 
-def derived_from(results: Iterable[Result], undisputed: bool = False) -> dict[Task, None]:
-    """Every task that has made something, or is making something, from these generations."""
+def is_disputed(task: Task) -> bool:
+    return task.result.checksum == DISPUTED
+
+
+def derived_from(
+    results: Iterable[Result], stops: Callable[[Task], bool] | None = None
+) -> dict[Task, None]:
+    """Every task that has made something, or is making something, from these generations.
+
+    The walk leaves out a task at which it `stops`, and does not go on from there.
+    """
     derived: dict[Task, None] = {}
     stack = list(results)
     while stack:
         for task in stack.pop().dependents or ():
-            is_left_out = undisputed and task.result.checksum == DISPUTED
-            if task not in derived and has_made(task) and not is_left_out:
+            if task not in derived and has_made(task) and not (stops and stops(task)):
                 derived[task] = None
                 stack += task.results
     return derived
@@ -49,20 +57,20 @@ def is_for_its_only_taker(result: Result) -> bool:
     return is_private and any(task.made and task.active for task in result.dependents or ())
 
 
-def too_late(results: Collection[Result]) -> set[Result]:
+def too_late(built_on: BuiltOn, results: Collection[Result]) -> set[Result]:
     """Those that can't be replaced, since they or something made from them must stand.
 
     What a walk finds is noted, so thousands of results with one large graph after them need one.
     """
-    for task in derived_from(each for each in results if not is_known_too_late(each)):
+    for task in derived_from(each for each in results if not is_known_too_late(built_on, each)):
         if any(must_stand(each) for each in task.results):
-            note_built_on(task)
-    return {each for each in results if is_known_too_late(each) or each.delivered}
+            built_on.note(task)
+    return {each for each in results if is_known_too_late(built_on, each) or each.delivered}
 
 
-def is_known_too_late(result: Result) -> bool:
-    """Without a walk."""
-    return result.task.is_built_on or (_is_users(result) and not result.stays)
+def is_known_too_late(built_on: BuiltOn, result: Result) -> bool:
+    """Without a look at what was made from it."""
+    return built_on.has(result.task) or (_is_users(result) and not result.stays)
 
 
 def _is_users(result: Result) -> bool:

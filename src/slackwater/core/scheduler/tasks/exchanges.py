@@ -36,6 +36,7 @@ SKEWED = 3  # times the median output
 FILLED, MARGIN = 0.4, 1.5
 REST_SECONDS_A_BLOCK = 2e-5  # between two reviews of an exchange, each of which looks at them all
 MEASURED_AT_ONCE = 12_000  # results, each of which takes about 8 µs to finish
+QUEUEING_SECONDS = 0.1  # for which reports wait, past which no more are measured until those are
 BLOCKS_A_TASK = 4  # that a review looks at in the time of a chore's one task
 
 
@@ -77,7 +78,8 @@ class Exchanges:
         self._away: dict[str, tuple[float, int]] = {}  # when each worker left, and its most room
         self._is_reviewing = False
         self._unasked: deque[_Open] = deque()
-        self._awaited = 0  # results whose sizes were asked for in this cycle, and have yet to come
+        self._awaited = 0  # results whose sizes were lately asked for, and have yet to come
+        self._was_answered = False  # in this cycle
 
     def fetch_blocks(self, task: Task) -> bool:
         """Asks workers for those that can be had only from the state folder or the store.
@@ -98,7 +100,7 @@ class Exchanges:
 
     def _spread(self, blocks: list[Result], environment: str) -> None:
         """Each to the worker that then has most room left, unless it has lately declined."""
-        cluster, reason = self._cluster, "an exchange reads only from workers"
+        cluster, reason = self._cluster, "a shuffle reads only from workers"
         able = (w for w in cluster.workers.values() if w.open and w.environment == environment)
         heap = [(self._fullness(worker), at, worker) for at, worker in enumerate(able)]
         heapify(heap)
@@ -146,6 +148,7 @@ class Exchanges:
 
     def measured(self, worker: Worker, answer: SectionSizes) -> None:
         if (exchange := self._open.get(answer.exchange)) and exchange.task.state != DONE:
+            self._was_answered = True
             exchange.measurement.take(worker, answer)
             if exchange.measurement.is_complete:
                 self._awaited = max(self._awaited - len(exchange.task.results), 0)
@@ -203,7 +206,9 @@ class Exchanges:
                 exchange.has_news |= exchange.sources.left(worker)
 
     def tick(self) -> None:
-        self._awaited = 0  # so that a silent holder holds up no other exchange
+        if not (self._was_answered and self._cluster.unread > QUEUEING_SECONDS):
+            self._awaited = 0  # so that a silent holder holds up no other exchange
+        self._was_answered = False
         self._ask_more()
         if self._open and not self._is_reviewing:
             self._states.chores.start(self._review_all())
@@ -232,9 +237,7 @@ class Exchanges:
         capacity += sum(each[1] for name, each in self._away.items() if name not in cluster.workers)
         # Partitions are uneven, so only a wide margin is believed. The rest fail once disks fill.
         if size > FILLED * capacity and len(made) < FILLED / MARGIN * len(task.deps):
-            text = (
-                f"is an exchange of about {size * len(task.deps) // len(made) // MIB:,} MiB, and "
-            )
+            text = f"is a shuffle of about {size * len(task.deps) // len(made) // MIB:,} MiB, and "
             text += f"the workers' memory and disks hold {capacity // MIB:,} MiB"
             self._failures.fail(task, Failure(Cause.NO_ROOM, text))
 
@@ -301,8 +304,10 @@ class Exchanges:
 def _has_news(exchange: _Open) -> bool:
     """Of a lost block, that it is back, has failed, or is to be fetched. Or it lacks sizes."""
     is_back = any(each.ready or each.task.failure for each in exchange.lost)
-    is_unsettled = exchange.task.state != DONE or exchange.proxies.are_outdated
-    return exchange.has_news or is_back or is_unsettled
+    lacks_sizes = exchange.task.state != DONE and (
+        exchange.lost or exchange.measurement.needs_asking
+    )
+    return exchange.has_news or is_back or bool(lacks_sizes) or exchange.proxies.are_outdated
 
 
 def _lost_blocks(task: Task, proxies: Proxies) -> set[Result]:
@@ -323,7 +328,7 @@ def with_skew_named(task: Task, failure: Failure) -> Failure:
         if taken.task.sections:
             sizes = [each.size for each in taken.task.results]
             if taken.size > SKEWED * median(sizes):
-                failure.text += f"; its exchange {_describe(taken.size, sizes)}"
+                failure.text += f"; its shuffle {_describe(taken.size, sizes)}"
                 break
     return failure
 

@@ -34,8 +34,11 @@ class Forgetting:
 
     @property
     def may_advance(self) -> bool:
-        """It keeps to the disk's pace, or others' results would wait behind large deletions."""
-        return bool(self.candidates) and self._cluster.history.takes_deletions
+        """It keeps to the disk's pace, or others' results would wait behind large deletions.
+        It also waits for a lineage to be marked, which a cut would have to finish at once."""
+        if not self.candidates or self._cluster.built_on.unwalked:
+            return False
+        return self._cluster.history.takes_deletions
 
     def advance(self) -> None:
         history = self._cluster.history
@@ -87,6 +90,7 @@ class Forgetting:
 
         Returns their other dependents, which lose their inputs, as they would at a restart.
         """
+        self._cluster.built_on.walk()
         doomed = set(tasks)
         dependents = (each for t in tasks for r in t.results for each in r.dependents or ())
         orphans = list(dict.fromkeys(e for e in dependents if e.deps and e not in doomed))
@@ -103,6 +107,8 @@ class Forgetting:
 
     def cut(self, task: Task) -> None:
         """Takes a task's inputs from it. Their lists of dependents are compacted only lazily."""
+        if (built_on := self._cluster.built_on).unwalked:
+            built_on.before_cut(task)
         deps = task.deps
         task.clear_deps()  # first, as that is how a compaction knows it
         for dep in deps:

@@ -14,6 +14,7 @@ from slackwater.core.scheduler.tasks.descent import (
     DISPUTED,
     derived_from,
     diverged,
+    is_disputed,
     is_for_its_only_taker,
     is_known_too_late,
     too_late,
@@ -46,6 +47,11 @@ def _is_held(task: Task) -> bool:
     return bool(task.result.checksum) and any(result.holds for result in results)
 
 
+def _stands(task: Task) -> bool:
+    """Whether it is held and has a copy on record, though that may be out of reach for now."""
+    return bool(task.result.ready or task.result.holder_count) and _is_held(task)
+
+
 class Generations:
     """Decides whether a new result may be taken, and undoes what came from the one it replaces."""
 
@@ -71,7 +77,8 @@ class Generations:
         result = task.result
         if result.checksum in (0, checksum) or (meaning and meaning == self._meaning(result)):
             return False
-        return not (is_for_its_only_taker(result) or is_known_too_late(result))
+        built_on = self._cluster.built_on
+        return not (is_for_its_only_taker(result) or is_known_too_late(built_on, result))
 
     def undo(self, tasks: Collection[Task]) -> None:
         for result in (each for task in tasks for each in task.results):
@@ -113,13 +120,12 @@ class Generations:
         disagree with what is written, as may all that came from it and that no user has read.
 
         It left the first run's files alone, and may only have sent a query, so held results stand.
+        So does what came from it only by way of those, as new tasks may take them too.
         """
         if wrote:
-            derived = [each for each in derived_from([task.result], undisputed=True) if each.made]
-            standing = dict.fromkeys(e for e in derived if e.result.ready and _is_held(e))
-            self._dispute(
-                [task, *(e for e in derived if not (e in standing or e.result.delivered))]
-            )
+            standing = dict.fromkeys(filter(_stands, derived_from([task.result], is_disputed)))
+            rest = derived_from([task.result], lambda each: each in standing or is_disputed(each))
+            self._dispute([task, *(e for e in rest if e.made and not e.result.delivered)])
             text = (
                 f"UserWarning: {task.name} has side effects, and came out differently when it ran "
                 "again. The results that you hold are from its first run, but anything that it "
@@ -174,7 +180,7 @@ class Generations:
         if not result.checksum:
             self._facts.record(result, _CHECKSUM, checksum)
         elif checksum != result.checksum and not (known and checksum in known.checksums):
-            self._dispute([result.task, *derived_from([result], undisputed=True)], stop=True)
+            self._dispute([result.task, *derived_from([result], is_disputed)], stop=True)
         self._facts.deliver(result)
 
     def spare(self, finished: list[Result], cancelled: list[Result]) -> None:
@@ -211,7 +217,7 @@ class Generations:
                 self._lifecycle.let_go(result)
 
     def _is_too_late(self, result: Result) -> bool:
-        return bool(too_late([result]))
+        return bool(too_late(self._cluster.built_on, [result]))
 
     def _meaning(self, result: Result) -> int:
         known = self._cluster.meanings.get(result.key)

@@ -8,10 +8,10 @@ from slackwater.core.state.records import Worker
 from slackwater.protocol.intents import Intent, IntentRecorded
 
 
-def record_intent(cluster: Cluster, worker: Worker, intent: Intent) -> None:
+def record_intent(cluster: Cluster, facts: Facts, worker: Worker, intent: Intent) -> None:
     first = first_intent(cluster, intent.key, intent.target)
     if first is None and (task := cluster.tasks.get(intent.key)):
-        Facts(cluster).record(task.result, Fact.INTENT, INTENT.pack(intent.target, intent.digest))
+        facts.record(task.result, Fact.INTENT, INTENT.pack(intent.target, intent.digest))
 
     def answer() -> None:
         if worker.alive:  # or it asks again when it is back

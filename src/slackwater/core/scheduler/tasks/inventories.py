@@ -147,8 +147,11 @@ class Claims:
             if key not in worker.asked:
                 cluster.note("add", result, worker, "a task there takes it")
         self._failures.absences.was_read(worker, key)
+        held = link.Held(key, fetched.copy, size, fetched.checksum, -1, False)
+        if result is None or result.ready:  # so no run of it is awaited
+            return self.holds(worker, held)
         with self._states.reruns.older_than_runs(worker, [key]):
-            self.holds(worker, link.Held(key, fetched.copy, size, fetched.checksum, -1, False))
+            self.holds(worker, held)
 
     def spilled(self, worker: Worker, spilled: link.Spilled) -> None:
         cluster = self._cluster

@@ -13,13 +13,14 @@ from functools import partial
 from slackwater.config.limits import SMALL_SAVE_BYTES
 from slackwater.core.scheduler.base.quota import Quota
 from slackwater.core.scheduler.base.tuning import ALWAYS_KEPT_BYTES, LEAST_FILE_BYTES
+from slackwater.core.scheduler.tasks.once import is_call
 from slackwater.core.scheduler.tasks.precedence import Precedence
 from slackwater.core.scheduler.tasks.saving import Saving
 from slackwater.core.scheduler.tasks.traces import elders, fenced_submitter
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.facts import Fact, Facts, Trace, note_built_on
+from slackwater.core.state.facts import Fact, Facts, Trace
 from slackwater.core.state.records import Result, Task
-from slackwater.protocol.tasks import Done, Erred
+from slackwater.protocol.tasks import MOST_WROTE, UNSEEN_FILES, Done, Erred
 
 
 class Keeping:
@@ -44,10 +45,11 @@ class Keeping:
         result, data, options = task.result, done.data, task.options
         writes = options is not None and task.is_writer
         if done.read_later_output and (head := fenced_submitter(self._cluster, task)):
-            head.is_built_on = True  # see `Undoing.puts_off`
-            note_built_on(head)
+            self._cluster.built_on.add(head)  # see `Undoing.puts_off`
         if not task.batch.is_new:
             self.precedence.finished(task, done)
+        if done.wrote:
+            self._note_files(task, done.wrote)
         may_be_marked = writes or task.has_effect or done.had_effect or done.left_files
         is_marked = (may_be_marked or task.key in self._cluster.traces) and self._note(task, done)
         if result.kept or (options is not None and options.repeatable):
@@ -59,7 +61,7 @@ class Keeping:
                 self._keep_progress(task, done.progress)
         elif is_marked or self._has_room(task, len(data)):
             self._facts.record_kept(result, data)
-            if writes:
+            if writes and not is_call(task):
                 self._hold_up_takers(result)
 
     def _has_room(self, task: Task, size: int) -> bool:
@@ -84,6 +86,16 @@ class Keeping:
     def erred(self, task: Task, erred: Erred) -> None:
         """Its elders may go on without it."""
         self._pass_up(task, _traces_in(erred, erred.left_files or erred.sent))
+        self._note_files(task, erred.wrote)
+
+    def _note_files(self, task: Task, wrote: bytes) -> None:
+        """For a script's next run, which asks whether its own tasks have changed a file."""
+        cluster = self._cluster
+        for each in (task, *elders(cluster, task)) if cluster.recorded else ():
+            known = cluster.wrote.get(each.key, b"")
+            new = wrote if len(known) < MOST_WROTE else UNSEEN_FILES
+            if each.batch.key in cluster.recorded and new not in known:
+                self._facts.record(each.result, Fact.WROTE, new)
 
     def _pass_up(self, task: Task, traces: int) -> None:
         for elder in elders(self._cluster, task) if traces and not task.is_incidental else ():

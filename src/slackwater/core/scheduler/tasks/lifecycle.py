@@ -15,6 +15,7 @@ from slackwater.core.scheduler.base.chores import Chore, consume, some_of
 from slackwater.core.scheduler.placement.constraints import keepers, tied_to
 from slackwater.core.scheduler.tasks.failures import Failures
 from slackwater.core.scheduler.tasks.forgetting import Forgetting
+from slackwater.core.scheduler.tasks.once import is_call
 from slackwater.core.scheduler.tasks.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import (
@@ -89,7 +90,7 @@ class Lifecycle:
         states = self._states
         if states.unchecked or states.crowd or states.doomed or states.unneeded or states.wanted:
             return True
-        if states.called_off or self._failures.spreading:
+        if states.called_off or self._failures.spreading or self._cluster.built_on.unwalked:
             return True
         return bool(self.chores.pending) or self._forgetting.may_advance
 
@@ -113,6 +114,7 @@ class Lifecycle:
         self._ancestors_left = chores.INPUTS_AT_ONCE
         if not self.busy:
             return
+        self._cluster.built_on.walk(chores.INPUTS_AT_ONCE)
         if states.wanted:
             self._activate_all(states.wanted)  # first, or inputs that are still here would go
         elif states.called_off:
@@ -370,7 +372,7 @@ class Lifecycle:
                     self._failures.inherit(task, failure)
                 else:
                     awaited.add_waiter(task)
-            elif task.batch.stored_in > cluster.history.written:
+            elif task.batch.stored_in > cluster.history.written and not is_call(task):
                 self._await_journal(task)
             elif unshelving.awaited and unshelving.holds_up(task):
                 continue

@@ -93,5 +93,10 @@ class Once:
         return unbegun
 
 
+def is_call(task: Task) -> bool:
+    """Of an actor. It waits for one write, which has itself, its start and the last one's end."""
+    return task.options is not None and task.options.is_call and task.options.once
+
+
 def _was_made(result: Result) -> bool:
     return bool(result.checksum or result.task.made)

@@ -76,7 +76,7 @@ class Outcomes:
         self._second_runs = second_runs
         self._retries = retries
         self._offspring = second_runs.offspring
-        self.undoing = Undoing(states, lifecycle, generations, self.done)
+        self.undoing = Undoing(cluster.built_on, states, lifecycle, generations, self.done)
 
     def start(self, assignments: list[Assignment]) -> None:
         if assignments:

@@ -89,10 +89,9 @@ def _remake_for_exchanges(cluster: Cluster, lifecycle: Lifecycle) -> None:
     seconds: defaultdict[tuple[str, Task | None], float] = defaultdict(float)
     for holder in (each for each in speeds.slow if _holds_up_exchange(cluster, each)):
         rate = speeds.best_link / max(holder.slow or (1,))
-        for result in holder.held.values():
+        for result in filter(partial(_sick_holder, cluster), holder.held.values()):
             user = next((t for t in result.dependents or () if t.exchange and t.needed), None)
-            is_held_up = user or (result.refs and holder.has_on_slow_disk(result))
-            if is_held_up and _sick_holder(cluster, result):
+            if user or (result.refs and holder.has_on_slow_disk(result)):
                 stranded[holder.host, user].append(result)
                 seconds[holder.host, user] += result.size / rate
     for (host, user), results in stranded.items():

@@ -93,7 +93,7 @@ class Retries:
                     inputs.append(dep)
                 elif dep.task.keeps_inputs:
                     stack.append(dep.task)
-        needed = too_late(inputs)
+        needed = too_late(self._cluster.built_on, inputs)
         for result in (each for each in inputs if each in needed):
             stalled.held.append(result)
             self._lifecycle.hold(result)
@@ -127,7 +127,7 @@ class Retries:
                 if result.ready and _may_be_made_afresh(result):
                     self._lifecycle.undo(result.task)
         inputs = dict.fromkeys(dep for task in retried for dep in task.deps if dep in self._inputs)
-        needed = too_late(inputs)
+        needed = too_late(self._cluster.built_on, inputs)
         for result in [each for each in inputs if each not in needed and each.refs == 1]:
             if _may_be_made_afresh(result):
                 self._let_go(result)

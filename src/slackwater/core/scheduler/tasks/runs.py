@@ -4,8 +4,9 @@ from __future__ import annotations
 
 from typing import Any
 
-from slackwater.config.limits import KIB, MIB
+from slackwater.config.limits import GPUS, KIB, MIB
 from slackwater.core.scheduler.placement import tuning
+from slackwater.core.scheduler.placement.constraints import width_of
 from slackwater.core.scheduler.placement.following import follower
 from slackwater.core.scheduler.placement.pacing import last_use
 from slackwater.core.scheduler.placement.rooms import room_elsewhere
@@ -121,7 +122,7 @@ def _particulars(task: Task, cluster: Cluster) -> list[Any]:
     fields: list[object] = [options.sets_up, is_personal, once]
     fields += [options.depth, options.logs, options.repeatable]
     fields.append(options.repeatable or options.writes or options.incidental or options.retries > 0)
-    fields.append(options.alone)
+    fields += [options.alone, width_of(task), options.resources.get(GPUS, 0.0), ()]
     if fence := fence_of(cluster, task):
         repeats = task.made or cluster.begun.get(task.key) == Begun.RESUMED
         fields += [repeats, fence, cluster.progress.get(task.key, b"")]

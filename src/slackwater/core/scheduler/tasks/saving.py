@@ -16,13 +16,14 @@ from math import inf
 from slackwater.config.limits import MAX_ITEM_BYTES, PAGE, SMALL_SAVE_BYTES
 from slackwater.core.scheduler.base import chores
 from slackwater.core.scheduler.base.chores import Chore
+from slackwater.core.scheduler.base.quota import Quota
 from slackwater.core.scheduler.base.tuning import (
     FAILED_SAVE_SECONDS,
     LEAST_LINEAGE,
     LEAST_ROUNDS,
     LEAST_SAVE_BYTES,
     LONG_LINEAGE,
-    MOST_LOOP_BYTES,
+    LOOP_BYTES,
     MOST_STREAMS,
     SAVE_BUFFER_BYTES,
     SAVING_BYTES,
@@ -113,13 +114,20 @@ class _Survey:
                 stack += task.deps
         return steps, cost, met
 
-    def worth_saving(self, user: User) -> list[Result]:
-        """For the bytes that they would free, or in a long loop, for the tasks."""
+    def worth_saving(self, user: User, quota: Quota) -> list[Result]:
+        """For the bytes that they would free, or in a long loop, for the tasks. The larger a
+        loop's results, the longer it must be, so that its saves cost each task about the same."""
         whole = [each for each in self.bundles if each.merged_into is None]
-        least, most = _least_lineage(user), min(MOST_LOOP_BYTES, user.state_quota // 4 or inf)
+        least = _least_lineage(user)
         chosen = [each for each in whole if each.cost > max(least, TIMES_RESULT * each.size)]
         loops = [each for each in whole if each.once_held > LEAST_ROUNDS * len(each.results)]
-        if sum(e.tasks for e in loops) > LONG_LINEAGE and sum(e.size for e in loops) <= most:
+        tasks, size = sum(each.tasks for each in loops), sum(each.size for each in loops)
+        is_long = tasks > LONG_LINEAGE * max(size / LOOP_BYTES, 1)
+        if size <= LOOP_BYTES:
+            fits = size <= (user.state_quota // 4 or inf)
+        else:
+            fits = quota.has_slack(user, size)
+        if is_long and fits:
             chosen += loops
         return [result for each in chosen for result in each.results]
 
@@ -137,7 +145,8 @@ class Saving:
     to `copied`. Only the fact that is journalled after that lets a lineage go.
     """
 
-    def __init__(self, cluster: Cluster, facts: Facts, lifecycle: Lifecycle) -> None:
+    def __init__(self, cluster: Cluster, facts: Facts, lifecycle: Lifecycle, quota: Quota) -> None:
+        self._quota = quota
         self._cluster = cluster
         self._facts = facts
         self._lifecycle = lifecycle
@@ -311,7 +320,7 @@ class Saving:
             if (steps := survey.steps + len(page)) > chores.TASKS_AT_ONCE:
                 yield
             survey.steps = steps
-        self._choose(survey.worth_saving(session.principal))
+        self._choose(survey.worth_saving(session.principal, self._quota))
         rest = SURVEY_REST_SECONDS + SURVEY_REST_A_TASK * survey.steps
         self._resting[session] = self._cluster.now + rest
 

@@ -149,7 +149,8 @@ class SecondRuns:
             return self._states.once.objection(task)
         result = task.result
         any_will_do = task.is_repeatable or is_for_its_only_taker(result)
-        if result.stays and result.checksum and not any_will_do and too_late([result]):
+        built_on = self._cluster.built_on
+        if result.stays and result.checksum and not any_will_do and too_late(built_on, [result]):
             text = (
                 "was lost. It can't be pickled, and tasks have used it, so another would not be "
                 "the same. If any will do, as with a model or a connection, mark the task that "

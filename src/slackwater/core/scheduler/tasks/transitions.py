@@ -219,9 +219,10 @@ class Transitions:
             self.once.sending(task, worker)  # a `retry` has cleared the record of this run
 
     def secede(self, task: Task, worker: Worker) -> None:
-        """A running task gives up its slot, and keeps its resources."""
+        """A running task gives up its slots, and keeps its other resources."""
         self._placement.remove(task)
         task.worker, worker.seceded[task.key] = worker, task
+        self._reservations.seceded(task, worker)
 
     def recall(self, task: Task, stop: bool, deserted: bool = False) -> None:
         """Asks for a task back if a worker has it. Only with `stop` is it ended in mid-run."""

@@ -12,7 +12,7 @@ from slackwater.core.scheduler.tasks.descent import has_made, must_stand
 from slackwater.core.scheduler.tasks.generations import Generations
 from slackwater.core.scheduler.tasks.lifecycle import Lifecycle
 from slackwater.core.scheduler.tasks.transitions import Transitions
-from slackwater.core.state.facts import note_built_on
+from slackwater.core.state.built_on import BuiltOn
 from slackwater.core.state.keymap import KeyMap
 from slackwater.core.state.records import FORGOTTEN, Task, Wait, Worker
 from slackwater.protocol.tasks import Done
@@ -46,11 +46,13 @@ class Undoing:
 
     def __init__(
         self,
+        built_on: BuiltOn,
         states: Transitions,
         lifecycle: Lifecycle,
         generations: Generations,
         report: Callable[[Worker, Done], None],
     ) -> None:
+        self._built_on = built_on
         self._report = report
         self._states = states
         self._lifecycle = lifecycle
@@ -69,8 +71,7 @@ class Undoing:
     def puts_off(self, task: Task, worker: Worker, done: Done) -> bool:
         """For the report of a second run."""
         if done.read_later_output:  # which may have come from its first, by a run that was lost
-            task.is_built_on = True
-            note_built_on(task)
+            self._built_on.add(task)
         if self.reports and self.reports[0][2] is done:
             return False
         if not self._may_replace(task, worker, done):
@@ -114,7 +115,7 @@ class Undoing:
         """Whether all may be undone: see `descent.too_late`."""
         for each in _last_first(task) if self._may_replace(task, worker, done) else ():
             if each and each.state != FORGOTTEN and any(map(must_stand, each.results)):
-                note_built_on(each)
+                self._built_on.note(each)
             yield from self._states.chores.spend(1)
         return self._may_replace(task, worker, done)
 
@@ -123,7 +124,7 @@ class Undoing:
     ) -> Chore:
         for each in _last_first(task):
             if each and _is_last(each):
-                is_too_late = each.is_built_on or any(map(must_stand, each.results))
+                is_too_late = self._built_on.has(each) or any(map(must_stand, each.results))
                 if is_too_late or not self._may_replace(task, worker, done):
                     return
                 keeps_inputs = each.keeps_inputs

@@ -244,10 +244,24 @@ class Membership:
 
     def fit_slots(self, worker: Worker) -> None:
         """Its strays take more slots than they did, or fewer."""
-        cluster, slots = self._cluster, max(worker.all_slots - worker.stray_slots, 1)
-        if worker.assigned and (slots < worker.slots or worker.is_taken_by_strays):
-            cluster.recall(worker, list(worker.assigned))
-        cluster.slots += slots - worker.slots
+        if worker.assigned and (self._slots_of(worker) < worker.slots or worker.is_taken_by_strays):
+            self._cluster.recall(worker, list(worker.assigned))
+        self._resize(worker)
+
+    def fit_wide_tasks(self) -> None:
+        """Nothing is recalled, or two such tasks could keep each other from starting."""
+        resized, self._reservations.resized = self._reservations.resized, {}
+        for worker in resized:
+            if worker.alive:
+                self._resize(worker)
+
+    def _slots_of(self, worker: Worker) -> int:
+        taken = worker.stray_slots + self._reservations.further_slots(worker)
+        return max(worker.all_slots - taken, 1)
+
+    def _resize(self, worker: Worker) -> None:
+        slots = self._slots_of(worker)
+        self._cluster.slots += slots - worker.slots
         worker.slots = slots
         self.review(worker)
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from slackwater.config.limits import MIB
 from slackwater.core.worker.files import PLAIN, Files, Outfit
+from slackwater.core.worker.processes import gpus
 from slackwater.core.worker.processes.line import Line
 from slackwater.core.worker.processes.process import Holder, Process, State
 from slackwater.core.worker.processes.setup import SetUp
@@ -14,7 +15,7 @@ from slackwater.core.worker.store import Store
 from slackwater.protocol.base import REPLAYS
 from slackwater.protocol.live import Hold, Loaded
 from slackwater.protocol.scripts import DRIVER_DEPTH
-from slackwater.protocol.slots import Granted
+from slackwater.protocol.slots import ONE_SLOT, Granted
 
 MOST_FRESH = 8  # task processes that are new Pythons; a worker with more slots forks the rest
 SPARE_SECONDS = 2.0  # for which an idle process is kept, when there are more processes than slots
@@ -31,6 +32,7 @@ class Pool:
 
     def __init__(self, count: int, store: Store) -> None:
         self.count = count  # of slots
+        self.gpus = 0
         self.queue: list[Task] = []  # that wait for one
         self.least_depth = 0  # of the tasks that may start
         self.short = 0  # of memory, to start a process for the latest task that was asked about
@@ -54,7 +56,7 @@ class Pool:
     @property
     def free_slots(self) -> int:
         taken = [each for each in self.all if each.task and not (each.has_seceded or each.has_lent)]
-        return self.count - len(taken)
+        return self.count - sum([each.task.run.slots for each in taken if each.task])
 
     @property
     def seceded(self) -> list[Process]:
@@ -69,6 +71,8 @@ class Pool:
     def idle_for(self, task: Task) -> Process | None:
         """For a task that has a slot. If none can start it now, one may be started for it."""
         self.short = 0
+        if task.run.gpus and not task.run.devices:
+            self._choose_gpus(task)
         setup, user = self.setup, task.run.user
         if (line := setup.line_of(task.run)) is None or self._awaits(task, line):
             return None
@@ -112,6 +116,13 @@ class Pool:
             self.end(unsuited[0])
         return None
 
+    def _choose_gpus(self, task: Task) -> None:
+        """CUDA may have started in the process that keeps its input, and can't be moved."""
+        runs = [each.run for each in (*self.queue, *(p.task for p in self.all)) if each]
+        keeper = self.keeper_for(task)
+        task.run.devices = keeper.devices if keeper else ()
+        task.run.devices = task.run.devices or gpus.choose(task.run, self.gpus, runs, self.all)
+
     def _awaits(self, task: Task, line: Line) -> bool:
         """Whether a task must wait for files, or for plugins to be set up or torn down."""
         for each in (line.parent, line) if line.parent else (line,):
@@ -137,8 +148,10 @@ class Pool:
 
     def _outfit_with(self, process: Process, task: Task) -> Outfit:
         """One that is set apart stays its client's, since it refuses any other's task."""
-        variables, code, only_for, replays = self.files.outfit_of(task.run)
-        return variables, code, (process.outfit or PLAIN)[2] or only_for, replays
+        variables, code, only_for, replays, equipment = self.files.outfit_of(task.run)
+        own = process.outfit or PLAIN
+        equipment = own[4] if equipment == ONE_SLOT else equipment
+        return variables, code, own[2] or only_for, replays, equipment
 
     def loaded(self, process: Process, task: Task, said: Loaded) -> bool:
         """False if its task must go back to the queue, to start in another process."""
@@ -151,6 +164,7 @@ class Pool:
             return False
         values = self.sharing.loaded(process, task, said)
         may_hold = process.is_sound and not process.kept and task.run.fence not in REPLAYS
+        may_hold = may_hold and (task.run.slots, task.run.devices) == ONE_SLOT  # forks inherit it
         if may_hold and self.sharing.are_worth_sharing(process, values):
             if said.forkable and not process.is_used:  # or each fork would repeat what tasks left
                 holder = self.holders.promote(process, values, task.run.user)

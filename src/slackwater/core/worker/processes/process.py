@@ -93,6 +93,10 @@ class Process(Account):
         return bool(self.kept) or self.is_home
 
     @property
+    def devices(self) -> tuple[int, ...]:
+        return self.outfit[4][1] if self.outfit else ()
+
+    @property
     def has_served(self) -> bool:
         """Whether tasks, and not only set-up, may have left something in it."""
         return self.outfit is not None and (self.is_used or self.task is not None)

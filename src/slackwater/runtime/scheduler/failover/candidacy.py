@@ -95,10 +95,11 @@ class Candidacy:
         mark = self._seen.mark
         gives_up = mark is None and is_new_name(self.standing, self._name)
         answers: list[Answer] = await asyncio.to_thread(etcd.answers)
+        told = self._named  # once, as workers may answer while this waits for etcd
         rivals = self.standing.rivals + self._named_by_workers()
         own = roll_call.answer(self._peer, folder, rivals, self._call, answers)
         forgetful = roll_call.forgetful(own, answers, self.standing.leader)
-        needs_workers = bool(forgetful or (rivals and gives_up)) and not self._named
+        needs_workers = bool(forgetful or (rivals and gives_up)) and not told
         if needs_workers and (self._hearsay is None or self._hearsay.done()):
             # In the background, or an empty folder would miss this one's answer and lead.
             self._hearsay = asyncio.create_task(self._ask_workers())
@@ -109,7 +110,7 @@ class Candidacy:
         is_from_03 = folder.head.cluster and not self.standing.cluster_name
         if is_from_03 and (mark is None or self._former_schedulers):
             return self._unnamed_rivals(roll_call.count_folders(own, answers))
-        if needs_workers and self._named is None:
+        if needs_workers and told is None:
             return "asking workers which schedulers there have been"
         absent = roll_call.absent(own, answers)
         if gives_up and len({each.address for each in absent}) <= self._most_given_up:
@@ -126,7 +127,7 @@ class Candidacy:
                 "Start it. If its folder is lost, start every other scheduler, and then that one "
                 f"on an empty folder. {GIVING_UP}"
             )
-        self._doubted = set() if self._named else set(forgetful)
+        self._doubted = set() if told else set(forgetful)
         if self._doubted - self._excused:
             self.doubt = (
                 f"no scheduler leads: the folder of {named(forgetful)} is empty or has gone back, "

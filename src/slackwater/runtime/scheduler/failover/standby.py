@@ -340,7 +340,7 @@ class Standby:
         try:
             if error := await outcome:
                 if error == MISMATCH:  # joining again has both sides compare their copies
-                    raise ConnectionError("it sent a damaged literal")
+                    raise ConnectionError("it sent a damaged value")
                 raise _CannotStore(error)
         finally:
             self._literal_moved = inf

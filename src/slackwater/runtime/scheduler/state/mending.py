@@ -67,7 +67,7 @@ class Mending:
             if await asyncio.to_thread(self._literals.checksum, key) == checksum:
                 return True
             if whole := await self._owner.restore(key, checksum):
-                log.warning("the literal %d was damaged or missing, and has been restored", key)
+                log.warning("the value %d was damaged or missing, and has been restored", key)
             return whole
         except OSError:
             return False

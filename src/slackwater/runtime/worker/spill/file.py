@@ -390,7 +390,7 @@ class SpillFile:
             if packed < 0:
                 return self._read_piece(buffer, position + start, min(most, len(buffer)))
             if start + most > copy.packed_size:
-                raise Damaged("a packed result is longer than its space")
+                raise Damaged("a compressed result is longer than its space")
             return self._arena.view(packed + start, most)
 
         may_be_packed = self._may_be_packed(copy, position)

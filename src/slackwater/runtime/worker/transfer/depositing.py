@@ -9,14 +9,13 @@ from collections.abc import AsyncGenerator, Awaitable, Callable
 
 from slackwater.config.limits import MIB
 from slackwater.core.worker.effects import Copy
-from slackwater.core.worker.events import Event, Measured, Received
+from slackwater.core.worker.events import Event, Measured, PartStored, Received
 from slackwater.core.worker.ledger import Ledger
 from slackwater.protocol.store import (
     COPY_GONE,
     IN_STORE,
     Deposit,
     Deposited,
-    Errand,
     Object,
     UseStore,
 )
@@ -116,14 +115,17 @@ class Depositing:
         written = self._written.pop(wanted.name, set())
         is_resumed = bool(written)
 
+        def on_part(part: int) -> None:
+            self._act_on(PartStored(wanted.key, part))
+
         async def write(copy: Copy) -> None:
             async with contextlib.aclosing(self._pieces(copy)) as pieces:
-                await self._porter.write(wanted, pieces, written)
+                await self._porter.write(wanted, pieces, written, on_part)
 
         try:
             is_held = await self._lend(wanted.key, wanted.checksum, write)
             if is_held and is_resumed:  # the earlier parts were read before this was asked
-                await self._porter.do(Errand("check", wanted))
+                await self._read_back(wanted)
         except StoreError as error:
             if not error.differs:
                 self._written[wanted.name] = written
@@ -134,12 +136,18 @@ class Depositing:
 
     async def _is_there(self, wanted: Object) -> bool:
         try:
-            await self._porter.do(Errand("check", wanted))
+            await self._read_back(wanted)
         except StoreError as error:
             if not error.differs:
                 raise
             return False
         return True
+
+    async def _read_back(self, wanted: Object) -> None:
+        position = 0
+        async for piece in self._porter.stream(wanted):
+            self._act_on(PartStored(wanted.key, position // PART_BYTES, is_reread=True))
+            position += len(piece)
 
     async def _pieces(self, copy: Copy) -> AsyncGenerator[memoryview, None]:
         if copy.ready:

@@ -78,6 +78,16 @@ def _within(bounds: range, value: int) -> int:
     return min(max(value, bounds[0]), bounds[-1])
 
 
+def _buffer_bytes(cap: int) -> int:
+    return _within(BUFFER_BYTES, cap // CAP_SHARE // USUAL_BUFFERS) & -PAGE
+
+
+def count_buffers(cap: int) -> int:
+    if cap >= ROOMY_CAP:
+        return BUFFERS[-1]
+    return _within(BUFFERS, cap // CAP_SHARE // _buffer_bytes(cap))
+
+
 def _unbroken(size: int) -> memoryview:
     """Memory in huge pages, where they fit. A disk has to be told of every page that it fills."""
     space = mmap.mmap(-1, size + HUGE_PAGE, mmap.MAP_PRIVATE)
@@ -126,9 +136,7 @@ class Sections:
         self._measuring = Errands()
         self.reading = Stopwatch()
         self._budget = cap // CAP_SHARE
-        self._buffer_bytes = _within(BUFFER_BYTES, self._budget // USUAL_BUFFERS) & -PAGE
-        count = _within(BUFFERS, self._budget // self._buffer_bytes)
-        count = BUFFERS[-1] if cap >= ROOMY_CAP else count
+        self._buffer_bytes, count = _buffer_bytes(cap), count_buffers(cap)
         self._readers = ThreadPoolExecutor(count, "section-reader")
         self._buffers: asyncio.LifoQueue[memoryview] = asyncio.LifoQueue()
         space = _unbroken(count * self._buffer_bytes)

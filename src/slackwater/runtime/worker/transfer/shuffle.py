@@ -29,7 +29,7 @@ from slackwater.runtime.worker.spill.file import SpillFile
 from slackwater.runtime.worker.thrift import LinkThrift
 from slackwater.runtime.worker.transfer.appending import Appending, checker
 from slackwater.runtime.worker.transfer.packed_sections import receive_stretches
-from slackwater.runtime.worker.transfer.sections import Section, Sections
+from slackwater.runtime.worker.transfer.sections import Section, Sections, count_buffers
 from slackwater.runtime.worker.transfer.senders import Senders
 from slackwater.serialization import buffer_head
 
@@ -38,6 +38,8 @@ CAP_A_LINK = 4 * MIB // 3  # an encrypted link takes about 50 KiB at each end
 LINK_SECONDS = 30.0  # for which an unused link is kept: a holder's turn may come that seldom
 BUSY_SECONDS = 15.0  # more for a handshake, since giving up adds to a busy holder's work
 REQUEST_BLOCKS = 1_024  # so that a request stays within its limit
+LEAST_REQUEST = MIB  # on average, for a holder's blocks to be asked for in several
+BUFFERS_A_LINK = 4  # a reader that freezes keeps one for each link, and must leave others theirs
 RETRY_SECONDS = 0.2
 DETOUR_SECONDS = 30.0  # for which a holder that only the scheduler could reach is asked there
 
@@ -113,7 +115,7 @@ class Gathering:
     ) -> None:
         self.address = ""  # this worker's own
         self._arena, self._spill = arena, spill
-        self._sections = sections
+        self._sections, self._buffers = sections, count_buffers(cap)
         self._threads = threads
         self._schedulers = schedulers
         self.senders = Senders(ended)
@@ -121,7 +123,7 @@ class Gathering:
         self._ended = ended
         self._pool = Pool(token, count_links(cap), LINK_SECONDS, BUSY_SECONDS)
         self._turns = asyncio.Semaphore(REQUESTS_A_SLOT * slots)
-        self._links: dict[str, asyncio.Lock] = {}  # one request at a time to each holder
+        self._links: dict[str, asyncio.Semaphore] = {}  # by holder
         self._link_users: Counter[str] = Counter()
         self._detours: dict[str, float] = {}  # until when
         self._unfinished: dict[int, _Progress] = {}
@@ -174,13 +176,15 @@ class Gathering:
     async def _ask_all(self, progress: _Progress, section: int) -> str:
         """Returns a holder that failed, or else NOWHERE if a block is lacking."""
         requests, lacking = [], ""
+        worthwhile = progress.copy.size // (LEAST_REQUEST * max(len(progress.holders), 1))
+        parts = max(min(self._links_to_each(progress), worthwhile), 1)
         for address, held in progress.holders:
             wanted = [e for e in held if e[0] not in progress.done] if progress.done else held
             if address == NOWHERE:
                 lacking = NOWHERE
             else:
-                starts = range(0, len(wanted), REQUEST_BLOCKS)
-                requests += [(address, wanted[at : at + REQUEST_BLOCKS]) for at in starts]
+                step = min(-(-len(wanted) // parts) or 1, REQUEST_BLOCKS)
+                requests += [(address, wanted[at:][:step]) for at in range(0, len(wanted), step)]
         random.shuffle(requests)  # or every reader would start at the same holder
         asking = progress.requests = {
             asyncio.create_task(self._ask(progress, section, *each)): each for each in requests
@@ -191,8 +195,15 @@ class Gathering:
         failed = (at for it, (at, _) in asking.items() if it.cancelled() or not it.result())
         return next(failed, lacking)
 
+    def _links_to_each(self, progress: _Progress) -> int:
+        """A request waits for the disk and sends in turn, so a few holders each need several.
+
+        They are taken to have as many buffers as this worker. See journal/several-links.md.
+        """
+        return max(self._buffers // max(len(progress.holders), BUFFERS_A_LINK), 1)
+
     async def _ask(self, progress: _Progress, section: int, holder: str, wanted: Blocks) -> bool:
-        link = self._links.setdefault(holder, asyncio.Lock())
+        link = self._links.setdefault(holder, asyncio.Semaphore(self._links_to_each(progress)))
         self._link_users[holder] += 1
         try:
             turn = progress.turn if progress.on_disk else contextlib.nullcontext()

@@ -253,7 +253,8 @@ static void keep_to_window(int64_t next) {
     least_held = MIN(least_held, resident + cached);
     int is_due = excess > 0 && resident + cached > least_held + page->window / 32;
     if (!is_due && !(is_paging && has_new_granule())) return;
-    int has_moved = page_out(me, cached - excess - page->window / 8); /* `cached` may be too high */
+    int64_t room = resident + cached - excess;
+    int has_moved = page_out(me, room - resident - page->window / 8, room / 2); /* `cached` may be too high */
     measure(0);
     if (has_moved) least_held = resident + cached;
     publish(next);
@@ -273,7 +274,7 @@ static int has_room(int64_t allocated, int64_t coming) {
     measure(allocated);
     publish(next);
     if (page->window) keep_to_window(next);
-    else if (cached > MOST_CREDIT && is_over()) page_out(me, INT64_MAX), measure(0), publish(next);
+    else if (cached > MOST_CREDIT && is_over()) page_out(me, INT64_MAX, 0), measure(0), publish(next);
     int64_t age = measured_at - surveyed_at, unseen = (faults - surveyed_faults) * page_size;
     int is_needed = doubt > 2 * MOST_CREDIT && is_over() && (page->denied || age > 4 * survey_took);
     if (is_needed || (inherited + doubt && MAX(unseen, doubt) > 2 * MOST_CREDIT && is_survey_due())) {
@@ -332,7 +333,7 @@ EXPORT void slackwater_settle(void) { settle(0, 0); }
 /* All busy threads tick at once, and would sleep on the lock in turn. So one measures for all. */
 void on_tick(int number) {
     obey_lease(number);
-    if (!page || inside) return;
+    if (!has_libc() || !page || inside) return;
     inside = 1;
     if (is_paging && is_root) pace_ticks();
     for (int64_t began = now_us(); had_room_at < began - TOGETHER_US || is_over();) {
@@ -348,8 +349,7 @@ void on_tick(int number) {
 void on_faults(int64_t size) {
     if (!page || inside || ((faulted += size) <= issued && !is_over())) return;
     inside = 1;
-    /* Whoever has the lock may need to park this thread. */
-    syscall(SYS_rt_sigprocmask, SIG_UNBLOCK, &(uint64_t){1ULL << (UNBLOCKABLE - 1)}, NULL, sizeof(uint64_t));
+    allow_parking();
     pthread_mutex_lock(&lock);
     if (faulted > issued || is_over()) await_room(0, 0);
     else pthread_mutex_unlock(&lock);
@@ -360,7 +360,7 @@ void on_faults(int64_t size) {
 EXPORT void slackwater_rest(int task_has_ended) {
     inside = 1;
     pthread_mutex_lock(&lock);
-    if (task_has_ended && page->window && page_out(me, 0)) leave_trace(); /* what it has left */
+    if (task_has_ended && page->window && page_out(me, 0, 0)) leave_trace(); /* what it has left */
     if (take_trace(TO_MEASURE) || !task_has_ended || !page->in_task) measure(0);
     /* Outside a task it has shrunk or forked, and has the time to check even a small doubt. */
     int has_time = !page->in_task && written_off > MIB + resident / 64;

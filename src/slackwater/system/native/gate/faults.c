@@ -10,7 +10,6 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <linux/perf_event.h>
-#include <pthread.h>
 #include <signal.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -26,14 +25,21 @@ static handler *glibcs;
 static PER_THREAD long counter; /* its map, which keeps it open with no descriptor */
 static PER_THREAD int64_t step;
 
+/* For a handler that is about to wait. Whoever it waits for may need to park this thread. */
+void allow_parking(void) {
+    syscall(SYS_rt_sigprocmask, SIG_UNBLOCK, &(uint64_t){1ULL << (UNBLOCKABLE - 1)}, NULL, sizeof(uint64_t));
+}
+
 static void on_signal(int number, siginfo_t *cause, void *context) {
     if (cause->si_code == SI_QUEUE) {
-        int saved = pthread_self() ? errno : 0;
+        int saved = has_libc() ? errno : 0;
         park();
-        if (pthread_self()) tick_by_the_clock(), errno = saved;
-    } else if (cause->si_code != POLL_IN) {
+        if (has_libc()) tick_by_the_clock(), errno = saved;
+    } else if (cause->si_code != POLL_IN && cause->si_code != SI_TIMER) {
         if (glibcs) glibcs(number, cause, context);
-    } else if (pthread_self()) on_faults(step); /* Go without cgo replaces the thread's storage */
+    } else if (!has_libc()) return;
+    else if (cause->si_code == POLL_IN) on_faults(step);
+    else allow_parking(), on_tick(TICK);
 }
 
 /* glibc sets its own handler as the first thread is made. The tick's action lends its restorer. */

@@ -173,6 +173,12 @@ static int is_wide(struct tree *tree) {
     return tree->page->in_task && fill > MAX(tree->page->largest / 64, FILL_A_MS * LOOK_MS);
 }
 
+/* The longest time between looks in which one thread can't pass the slack, however idle its core becomes. */
+static int safe_wait(struct page *page) {
+    int64_t room = MAX(page->limit - slackwater_total(page, page->denied), 0);
+    return MIN(room / FILL_A_MS + MAX(page->largest / 64 / FILL_A_MS, LOOK_MS), DOZE_MS);
+}
+
 /* Whoever thaws a frozen node sets its trees going too, so one that has run is stopped again. */
 static void hold(struct tree *tree, int64_t now, int has_run) {
     struct page *page = tree->page;
@@ -310,6 +316,7 @@ __attribute__((constructor)) static void keep_guard(void) {
             /* Only the root's is known. A program that it has just started may get a whole core. */
             int crowding = tree->family.living.count > 1 ? 1 : MAX(tree->crowding, 1);
             if (active_at == now || !is_quiet) wait = MIN(wait, MIN(awake, LOOK_MS * crowding));
+            if (tree->page->in_task) wait = MIN(wait, safe_wait(tree->page));
             if (is_wide(tree)) wait = MIN(wait, awake / LOOK_MS * CLOSE_MS);
             if (now < tree->grew_at + CALM_US) wait = CLOSE_MS;
             link = &tree->next;

@@ -2,7 +2,8 @@
  *
  * Whenever the window is full, all private memory that has been written to is moved to a file, and
  * that file is mapped in its place. The kernel brings it back, for system calls too, a granule at
- * a time and never ahead. What it has brought back counts, and is all dropped the next time.
+ * a time and never ahead. What it has brought back counts, and is dropped the next time,
+ * unless it is in a small heap.
  *
  * An address has a fixed place in the file, and /proc/self/maps is the only record of what is there.
  * This runs in signal handlers, on small stacks, and allocates nothing. See journal/paging.md.
@@ -11,6 +12,7 @@
 
 #include <errno.h>
 #include <fcntl.h>
+#include <malloc.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -24,6 +26,8 @@
 #define PIECE (16 * MIB)        /* is the most in one write */
 #define ZONE ((int64_t)1 << 36) /* of addresses, which has a stretch of the file */
 #define SCAN_A_TICK (256 * MIB) /* of addresses */
+#define MAPS_A_CAP 1024        /* at most, as a process may have only 65,530 */
+#define HEAP_TURNS 8
 #define MOST_ZONES 128
 #define MOST_FROZEN 8
 #define LOWEST_FILE 200 /* clear of the descriptors that scripts choose */
@@ -70,6 +74,13 @@ static void each_map(char *from, char *to, visitor *visit) {
 }
 
 static void every_map(visitor *visit) { each_map(NULL, (char *)INTPTR_MAX, visit); }
+
+static int64_t spared = -1; /* the zone that stays in memory this time */
+
+static void unspared_maps(visitor *visit) {
+    if (spared > 0) each_map(NULL, (char *)(spared * ZONE), visit);
+    each_map((char *)((spared + 1) * ZONE), (char *)INTPTR_MAX, visit);
+}
 
 static int64_t offset_of(char *address) {
     int64_t zone = (intptr_t)address / ZONE, at = 0;
@@ -172,24 +183,53 @@ static struct stat open_file(void) {
     return status;
 }
 
+/* sync_file_range does nothing on an overlay, so only a map can say which part to wait for. */
+static void write_back(int64_t offset) {
+    long view = spared < 0 ? -1 : syscall(SYS_mmap, 0L, ZONE, PROT_NONE, MAP_SHARED, file, offset);
+    check(view == -1 ? syscall(SYS_fdatasync, file) : syscall(SYS_msync, view, ZONE, MS_SYNC));
+    if (view != -1) syscall(SYS_munmap, view, ZONE);
+}
+
 static void drop_pages(void) {
-    every_map(unmap_pages);
-    check(syscall(SYS_fdatasync, file));
-    posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED), drop_frozen();
+    unspared_maps(unmap_pages);
+    for (int64_t i = 0; i < zone_count; i++)
+        if (zones[i] != spared) write_back(i * ZONE), posix_fadvise(file, i * ZONE, ZONE, POSIX_FADV_DONTNEED);
+    drop_frozen();
 }
 
 static int64_t counted; /* of our files in memory, at the latest count */
 static struct traffic { int64_t faults, read, mapped; } then; /* as it was at that time */
 static int64_t reported, worked;
 
-static void count_pages(struct map map) {
+static int64_t in_memory(struct map map) {
     static unsigned char present[16384];
-    int64_t unit = getpagesize(), size;
-    for (char *at = map.start; map.kind >= SHARED && at < map.end; at += size) {
+    int64_t unit = getpagesize(), size, total = 0;
+    for (char *at = map.start; at < map.end; at += size) {
         size = MIN(map.end - at, (int64_t)sizeof present * unit);
         check(syscall(SYS_mincore, at, size, present));
-        for (int i = 0; i < size / unit; i++) counted += (present[i] & 1) * unit;
+        for (int i = 0; i < size / unit; i++) total += (present[i] & 1) * unit;
     }
+    return total;
+}
+
+static void count_pages(struct map map) {
+    if (map.kind >= SHARED) counted += in_memory(map);
+}
+
+static int64_t in_heap;
+
+static void count_heap(struct map map) {
+    if (map.kind != OTHER) in_heap += in_memory(map);
+}
+
+/* The heap has the interpreter's objects, which would all come straight back. It goes too if over `most`
+ * of it is in memory, and every few turns, so that what is no longer used does not stay. */
+static int64_t zone_to_spare(int64_t most) {
+    static int turn;
+    int64_t zone = (intptr_t)__curbrk / ZONE;
+    in_heap = 0, each_map((char *)(zone * ZONE), (char *)((zone + 1) * ZONE), count_heap);
+    turn = in_heap < most && page->count == 1 && granule == page->granule ? (turn + 1) % HEAP_TURNS : 0;
+    return turn ? zone : -1;
 }
 
 static int64_t user_time(struct rusage *usage) { return usage->ru_utime.tv_sec * 1000000 + usage->ru_utime.tv_usec; }
@@ -243,18 +283,21 @@ static void go_on(struct member *me) {
 
 static void move_all(void) {
     check(pagemap = syscall(SYS_openat, AT_FDCWD, "/proc/self/pagemap", O_RDONLY | O_CLOEXEC));
-    sync_file_range(file, 0, 0, SYNC_FILE_RANGE_WRITE);
-    every_map(move_written);
+    for (int64_t i = 0; i < zone_count; i++)
+        if (zones[i] != spared) sync_file_range(file, i * ZONE, ZONE, SYNC_FILE_RANGE_WRITE);
+    unspared_maps(move_written);
     drop_pages();
     syscall(SYS_close, pagemap);
     if (frozen_count == MOST_FROZEN)
         while (frozen_count) syscall(SYS_close, frozen[--frozen_count]);
-    counted = reported = 0;
+    counted = 0;
+    if (spared >= 0) each_map((char *)(spared * ZONE), (char *)((spared + 1) * ZONE), count_pages);
+    reported = counted, spared = -1;
 }
 
-/* Unless a count finds less than `least` of our files in memory. Is called with the gate's lock.
- * Returns whether it has. */
-int page_out(struct member *me, int64_t least) {
+/* Unless a count finds less than `least` of our files in memory. Up to `kept` may stay there.
+ * Is called with the gate's lock. Returns whether it has. */
+int page_out(struct member *me, int64_t least, int64_t kept) {
     if (error || forking) return 0;
     int moves = 0;
     is_paging = 1;
@@ -267,7 +310,7 @@ int page_out(struct member *me, int64_t least) {
         if (frozen_count) reported = counted; /* some of which its relatives have read */
         report(counted);
         moves = page->window && (counted >= least || granule != page->granule);
-        if (moves) granule = page->granule, move_all();
+        if (moves) spared = zone_to_spare(frozen_count ? 0 : kept), granule = page->granule, move_all();
         then = traffic_of(me, INT64_MAX);
         if (file >= 0) me->on_disk = 512 * open_file().st_blocks;
     }
@@ -357,3 +400,12 @@ static int kinds_in(char *start, size_t size) { return kinds = 0, each_map(start
 
 int is_paged(char *start, size_t size) { return kinds_in(start, size) >= 1 << SHARED; }
 int is_pageable(char *start, size_t size) { return kinds_in(start, size) >= 1 << ANONYMOUS; }
+
+/* A block that is freed in the heap is written out all the same, and read back to be used again. Small
+ * ones settle in the gaps, and each look at one moves a granule both ways. So from now on large ones
+ * are maps of their own. This takes malloc's lock, and so is not for a handler. */
+void map_large_blocks(void) {
+    static cell is_set;
+    if (is_set || atomic_exchange(&is_set, 1)) return;
+    mallopt(M_MMAP_THRESHOLD, MIN(MAX(page->largest / MAPS_A_CAP, LARGE), PIECE));
+}

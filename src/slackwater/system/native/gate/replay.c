@@ -1,7 +1,7 @@
 /* Leaves a replay's writes out. What it makes goes to a private folder of stand-ins, where only
  * its own processes find it again. Any other name leads to what the first run left.
  *
- * Only calls that name a path are turned aside, so a listing of a real folder shows real files.
+ * Only calls that name a path are turned aside, so a listing of a real folder shows no new file.
  * Whatever gets past this still meets fence.c.
  */
 #include "fence.h"
@@ -135,6 +135,22 @@ LOOKS(ssize_t, llistxattr, AT_FDCWD, (const char *path, char *names, size_t size
 LOOKS(ssize_t, getxattr, AT_FDCWD, (const char *path, const char *name, void *data, size_t size), path, name, data, size)
 LOOKS(int, statx, folder, (int folder, const char *path, int flags, unsigned mask, struct statx *status),
       folder, path, flags, mask, status)
+
+static int is_removed(DIR *folder, const char *name) {
+    int saved = errno;
+    const char *own = FOUND(dirfd(folder), name);
+    int is = own != name && !exists(own);
+    return errno = saved, is;
+}
+
+#define LISTS(name, type) \
+    EXPORT struct type *name(DIR *folder) { \
+        struct type *entry; \
+        while ((entry = NEXT(name)(folder)) && is_removed(folder, entry->d_name)) continue; \
+        return entry; \
+    }
+LISTS(readdir, dirent)
+LISTS(readdir64, dirent64)
 
 /* dlsym may give an old version of it, which can't allocate. */
 EXPORT char *realpath(const char *path, char *real) {

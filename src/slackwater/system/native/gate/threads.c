@@ -1,8 +1,8 @@
 /* Gives each thread a timer, and a name that tells whether a fork would miss it.
  *
  * Pages that are touched with no call (stacks, allocators' reserves, copies on write) are caught
- * by a timer on each thread's CPU time, which a busy machine can't delay. A task that blocks its
- * signal or takes it over, as Go's runtime does, is left to the guard.
+ * by a timer on each thread's CPU time, which a busy machine can't delay. On an older kernel, a task
+ * that blocks its signal or takes it over, as Go's runtime does, is left to the guard.
  */
 #include "gate.h"
 
@@ -15,6 +15,7 @@
 #include <string.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/utsname.h>
 #include <time.h>
 
 #define QUIET_US 200 /* of CPU time, that a tick itself may take */
@@ -50,8 +51,19 @@ static void end_thread(void *unused) {
     syscall(SYS_timer_delete, timer);
 }
 
+/* With POSIX_CPU_TIMERS_TASK_WORK a timer on CPU time fires only on the way back to user code, so it
+ * cuts no wait short, and needs no blocking. x86 has that from Linux 5.9, and arm64 from 5.16. */
+static int ticks_spare_waits(void) {
+    struct utsname system;
+    char *minor;
+    if (uname(&system)) return 0;
+    long major = strtol(system.release, &minor, 10), version = 100 * major + strtol(minor + 1, NULL, 10);
+    return !strcmp(system.machine, "x86_64") ? version >= 509 : !strcmp(system.machine, "aarch64") && version >= 516;
+}
+
 static void make_timer(clockid_t clock) {
-    struct sigevent event = {.sigev_notify = SIGEV_THREAD_ID, .sigev_signo = TICK};
+    int is_unblockable = clock == CLOCK_THREAD_CPUTIME_ID && ticks_spare_waits() && take_fault_signal();
+    struct sigevent event = {.sigev_notify = SIGEV_THREAD_ID, .sigev_signo = is_unblockable ? UNBLOCKABLE : TICK};
     struct itimerspec often = {{0, 1e6}, {0, 1e6}}; /* the kernel looks at each of its own ticks */
     event._sigev_un._tid = syscall(SYS_gettid);
     if (syscall(SYS_timer_create, ticks_by = clock, &event, &timer)) timer = -1;

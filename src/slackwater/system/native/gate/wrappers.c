@@ -47,6 +47,7 @@ static int is_refused(size_t size) {
 }
 
 static void pay(int64_t size, void *block) {
+    if (is_paging) map_large_blocks();
     int64_t fresh = take_from_heap(block, size);
     if (block && (credit -= fresh + BATCH) < 0) settle(fresh, 0);
     arriving -= size;

@@ -1,0 +1,70 @@
+"""What a script removes must be made again in its next run, whenever it is lost."""
+
+import pytest
+
+from .test_restarts import night, shared_fleet  # noqa: F401
+
+
+def test_files_that_go_just_before_the_loss_are_written_again(night, tmp_path):  # noqa: F811
+    night(
+        """
+        import contextlib, threading
+
+        def stop_driver():
+            os.kill(driver := os.getppid(), signal.SIGSTOP)
+            for thread in pathlib.Path(f"/proc/{driver}/task").iterdir():
+                with contextlib.suppress(OSError):  # it has ended
+                    while "State:\\tT" not in (thread / "status").read_text():
+                        os.sched_yield()
+
+        def move():
+            for each in FOLDER.glob("draft"):
+                each.rename(FOLDER / f"result{RUN}")
+
+        client.submit(append, FOLDER / "draft", "row").result()
+        if RUN == 1:
+            stop_driver()  # as if its worker were cut off
+        (mover := threading.Thread(target=move)).start()
+        mover.join(1 if RUN == 1 else None)  # one that waits for the scheduler never ends
+        lose()
+        """
+    )
+    assert (tmp_path / "result2").read_text() == "row "
+    assert not (tmp_path / "result1").exists()
+
+
+REMOVALS = {
+    "python": "part.unlink()",
+    "program": "subprocess.run(['rm', part], check=True)",
+    "client's loop": "client.link._loop.call_soon_threadsafe(lambda: (part.unlink(), lose())); "
+    "signal.pause()",
+    "s3": "from botocore.session import Session; "
+    "s3 = Session().create_client('s3', 'x', None, False, None, 'http://127.0.0.1:1', 'x', 'x'); "
+    "s3.meta.events.register('before-send', lambda **_: lose()); "
+    "s3.delete_object(Bucket='lake', Key='part')",
+    "sql": "import sqlalchemy; link = sqlalchemy.create_engine('sqlite://').connect(); "
+    "link.exec_driver_sql('drop table if exists parts')",
+}
+
+
+@pytest.mark.parametrize("removal", REMOVALS.values(), ids=REMOVALS)
+def test_a_removal_is_on_record_before_it_happens(night, removal):  # noqa: F811
+    if "botocore" in removal:
+        pytest.importorskip("botocore")
+    runs = night(
+        f"""
+        import subprocess
+
+        def write(name):
+            append(FOLDER / name, "row")
+            ran(name)
+            return FOLDER / name
+
+        client.submit(write, "first").result().unlink()
+        part = client.submit(write, "second").result()
+        if RUN == 1:
+            {removal}
+        lose()
+        """
+    )
+    assert runs == ["first", "first", "second", "second"]
