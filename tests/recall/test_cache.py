@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 
 import dask
 import dask.array as da
@@ -195,6 +196,16 @@ def test_equal_calls_of_one_graph_stay_apart_and_writers_always_run(connect, tmp
             dd.from_dict({"v": [1]}, npartitions=1).to_parquet(tmp_path / "out")
             os.remove(tmp_path / "out" / "part.0.parquet")
             os.remove(tmp_path / "out" / "1.npy")
+
+
+@pytest.mark.parametrize("writer", ["to_parquet", "to_csv", "to_json"])
+def test_a_repeatable_writer_runs_each_time(connect, tmp_path, writer):
+    with dask.config.set(scheduler=connect()):
+        for _ in range(2):
+            with dask.annotate(cache=True, repeatable=True):
+                getattr(dd.from_dict({"v": [1, 2]}, npartitions=2), writer)(tmp_path / "out")
+            assert len(os.listdir(tmp_path / "out")) == 2
+            shutil.rmtree(tmp_path / "out")
 
 
 def test_results_outlast_every_process_until_they_are_cleared(fleet, runs):

@@ -53,9 +53,9 @@ def with_mark(options: Options | None, mark: int, name: Hashable) -> Options | N
 def assign_marks(
     topology: Topology, everywhere: Mark, choices: Choices, kinds: Numbers | None
 ) -> tuple[Choices, Numbers | None, dict[int, bool]]:
-    """Refines `assign_options`. Also returns the writers that may start again, and which `opens`.
+    """Refines `assign_options`. Also returns the writers, whatever their marks, and which `opens`.
 
-    Those keep their options, so that the steps before them can still join their chains.
+    Writing changes no options, so that the steps before a writer can still join its chain.
     """
     search = _Search()
     if not (everywhere or Marked.alive or any(map(search.may_write, topology.functions))):
@@ -65,7 +65,7 @@ def assign_marks(
     is_open = (marks & (_ONCE | _REPEATABLE) == 0) | (marks & _ADDS != 0)
     marks[is_open & topology.live] |= int(everywhere)
     marks[updaters(topology, marks == _WRITES)] |= _ONCE | _UPDATES
-    found = np.flatnonzero(marks & (_ONCE | _REPEATABLE | _WRITES) == _WRITES)
+    found = np.flatnonzero(marks & _WRITES)
     writers = dict(zip(found.tolist(), (marks[found] & int(Mark.OPENS) != 0).tolist(), strict=True))
     marks[marks & (_ONCE | _REPEATABLE) == 0] = 0
     if not marks.any():
