@@ -10,6 +10,7 @@ import dask.dataframe as dd
 import numpy as np
 import pandas as pd
 import pytest
+from dask.tokenize import tokenize
 
 import slackwater.graph  # noqa: F401
 from slackwater.dask_compat.exchanges import declaring
@@ -91,6 +92,10 @@ from slackwater.system.imports import refuse_unknown_versions
 changes.install()
 from slackwater.dask_compat.reading import planning
 refuse_unknown_versions()
-assert planning.normalize_token.dispatch(dict) is planning._normalize_dict
+assert planning.normalize_token.dispatch(planning._Info) is not planning.normalize_dict
 """
     subprocess.run([sys.executable, "-c", script], check=True)
+
+
+def test_no_key_of_a_users_dict_is_left_out_of_its_token():
+    assert tokenize({"piece": "vase", "listed": 10}) != tokenize({"piece": "vase", "listed": 20})

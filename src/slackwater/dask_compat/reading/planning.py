@@ -12,7 +12,9 @@ from typing import Any
 import pyarrow.fs
 from dask.base import compute
 from dask.dataframe.io.parquet.arrow import ArrowDatasetEngine
+from dask.dataframe.io.parquet.core import ParquetFunctionWrapper
 from dask.delayed import delayed
+from dask.task_spec import Task
 from dask.tokenize import normalize_dict, normalize_token, tokenize
 
 from slackwater.dask_compat.diverting import divert
@@ -33,7 +35,7 @@ def install(module: Any) -> None:
     """Changes `dask.dataframe.dask_expr.io.parquet`."""
     divert(module.ReadParquetFSSpec._dataset_info.fget, _dataset_info)
     normalize_token.register(_Info, attrgetter("normal_form"))
-    normalize_token.register(dict, _normalize_dict)
+    divert(Task._get_token, _token_of_task)
 
 
 def _dataset_info(original: Any, read: Any) -> Any:
@@ -72,18 +74,27 @@ class _Info(dict[str, Any], Abridged):
     def normal_form(self) -> Any:
         if self.is_abridged:
             return mark_for(_token(self))
-        return _Text(repr(normalize_dict(self)))
+        plan = self["plan"] | {"parts": _unlisted(self["plan"]["parts"])}
+        return _Text(repr(normalize_dict(self | {"plan": plan})))
 
 
 class _Text(str):
     __repr__ = str.__str__
 
 
-def _normalize_dict(value: Any) -> Any:
-    """What a part says of its file has no say in any name."""
-    if LISTED in value and "piece" in value:
-        value = {name: each for name, each in value.items() if name != LISTED}
-    return normalize_dict(value)
+def _token_of_task(original: Any, task: Any) -> Any:
+    if type(task.func) is ParquetFunctionWrapper:
+        task = Task(task.key, task.func, *map(_unlisted, task.args))
+    return original(task)
+
+
+def _unlisted(part: Any) -> Any:
+    """As Dask planned it, since its names seed sorts. Or a list of such."""
+    if type(part) is list:
+        return [_unlisted(each) for each in part]
+    if type(part) is dict and LISTED in part:
+        return {name: each for name, each in part.items() if name != LISTED}
+    return part
 
 
 def _note_versions(parts: list[Any], listed: dict[str, tuple[int, str]]) -> None:
