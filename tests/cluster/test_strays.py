@@ -158,7 +158,7 @@ def test_of_two_tasks_that_fit_only_one_at_a_time(tmp_path, mark, has_disk):
         assert errors == [None, None]
     else:
         (error,) = filter(None, errors)
-        why = "only once" if mark else "had written a file"
+        why = "only once" if mark else "had had a side effect"
         assert re.search(f"did not fit beside.*{why}.*resources", str(error))
     lines = ledger.read_text().split()
     assert set(lines) == {"a", "b"} and len(lines) == (3 if mark == "repeatable" else 2)

@@ -4,7 +4,7 @@ import pytest
 
 from slackwater.core.worker import events
 from slackwater.protocol.slots import NeedAccess
-from slackwater.protocol.tasks import Recall, Restarting, Returned
+from slackwater.protocol.tasks import ChildActed, Recall, Restarting, Returned
 from tests.core.graph_rig import Rig, sent, state
 from tests.core.test_seceding import Nesting
 
@@ -47,6 +47,18 @@ def test_a_worker_is_told_to_restart_a_parent_once_its_child_has_ended():
     rig.say(away, Returned([key]))
     rig.pass_time(1)
     assert sent(home, Restarting) == [question] and parent.task.worker is home
+
+
+@pytest.mark.parametrize("is_for_memory", [False, True])
+def test_only_a_fault_restarts_a_parent_whose_child_has_had_an_effect(is_for_memory):
+    rig, parent, (child,), _ = family(1)
+    rig.engine.second_runs.offspring.release = lambda _, each: rig.engine.lifecycle.let_go(each)
+    home = parent.task.worker
+    rig.finish(child, had_effect=True)
+    assert sent(home, ChildActed) == [ChildActed(parent.key)]
+    rig.say(home, Restarting(parent.key, home.runs[parent.key].number, is_for_memory))
+    rig.pass_time(1)
+    assert (parent.error is not None) == is_for_memory != bool(sent(home, Restarting))
 
 
 def crashed_parent():

@@ -6,11 +6,12 @@ from slackwater.config.limits import MIB
 from slackwater.core.scheduler.base.events import WorkerSpoke
 from slackwater.core.worker import events
 from slackwater.core.worker.grants import MOST_WAIT_SECONDS
+from slackwater.core.worker.restarts import Reason
 from slackwater.protocol.base import Cause, Failure, Output
-from slackwater.protocol.clients import Failed
+from slackwater.protocol.clients import Failed, Options
 from slackwater.protocol.memory import Holding, NeedMemory
 from slackwater.protocol.slots import Result
-from slackwater.protocol.tasks import Erred, Run
+from slackwater.protocol.tasks import ChildActed, Erred, Run
 from tests.core.desk import Desk
 from tests.core.test_admission import CHECKSUM, FRESH, Busy
 
@@ -245,3 +246,28 @@ def test_the_scheduler_does_not_move_it(had_effect):
     desk.handle(WorkerSpoke("a", [Erred(key, Failure(Cause.NO_ROOM, "full"), 0, had_effect)]))
     desk.wait(1)
     assert (len(client.heard(Failed)), len(desk.heard("b", Run))) == (had_effect, not had_effect)
+
+
+def test_an_effect_that_comes_just_before_the_kill_bars_the_restart():
+    node = Busy(slots=1)
+    node.run(1)
+    node.machine._tasks.endings.stop(node.machine.slots.at(0), Reason.OUSTED)
+    node.tell(events.Acted(0))
+    assert [each.had_effect for each in node.take(Erred)] == [True]
+    assert not node.machine.assigned
+
+
+@pytest.mark.parametrize("news", [events.Acted(0), ChildActed(1)], ids=["own", "child's"])
+def test_an_effect_counts_though_its_task_has_asked_for_no_memory_since(news):
+    node = Busy(slots=1)
+    node.run(1)
+    node.tell(news)
+    assert node.machine.assigned[1].must_go_on
+
+
+@pytest.mark.parametrize("repeatable", [False, True])
+def test_only_its_user_can_excuse_a_writer_which_may_have_any_step_fused_into_it(repeatable):
+    desk = Desk()
+    desk.worker("w")
+    desk.client(1).submit(options=Options(writes=True, repeatable=repeatable))
+    assert [run.may_start_again for run in desk.heard("w", Run)] == [repeatable]

@@ -57,7 +57,7 @@ class Run(Message):
     depth: int = 0  # deeper ones start first, since their parents wait for them
     logs: dict[str, int] | None = None  # as in Options
     repeatable: bool = False  # as in Options
-    may_start_again: bool = False  # even after an effect, as one of Dask's writers may
+    may_start_again: bool = False  # even after an effect: it is `repeatable`, or has retries
     alone: bool = False  # as in Options
     slots: int = 1  # that it takes
     gpus: float = 0.0
@@ -212,6 +212,25 @@ class Restarting(Message):
 
     key: int
     run: int
+    is_for_memory: bool = False  # so it fails instead if one of those has had an effect
+
+
+STOPPED_FOR_MEMORY = "was stopped, because its worker had no room"
+
+
+def effect_not_repeated(failure: Failure) -> Failure:
+    text = (
+        f"{failure.text}. It, or a task that it submitted, had had a side effect, so it was "
+        "not started again. Give it resources that keep other tasks off its worker or, if that "
+        "may be done twice, give it retries or annotate it repeatable"
+    )
+    return Failure(failure.cause, text, task=failure.task)
+
+
+class ChildActed(Message):
+    """A task that this running one has submitted, however indirectly, has had an effect."""
+
+    key: int
 
 
 class Describe(Message):
@@ -220,6 +239,7 @@ class Describe(Message):
     key: int
 
 
-ToTasks = Run | Recall | Lease | File | ForgetFile | TokenHolders | Tokens | Recorded | Restarting
+_OfFamily = Restarting | ChildActed
+ToTasks = Run | Recall | Lease | File | ForgetFile | TokenHolders | Tokens | Recorded | _OfFamily
 _Ends = Done | Erred | Returned | ScriptEnded
 FromTasks = _Ends | Seceded | Describe | Renew | Output | Tokens | Recorded | Restarting

@@ -7,7 +7,7 @@ from collections import deque
 
 from slackwater.config.limits import MIB
 from slackwater.core.worker.disk import AT_LIMIT
-from slackwater.core.worker.events import SlotDied
+from slackwater.core.worker.events import Acted, SlotDied
 from slackwater.core.worker.paging import Paging
 from slackwater.core.worker.pausing import Pausing
 from slackwater.core.worker.printing import Printing
@@ -18,7 +18,6 @@ from slackwater.core.worker.reports import RECENT_RESULTS, Reports
 from slackwater.core.worker.restarts import (
     OVERREACHED,
     Reason,
-    effect_not_repeated,
     not_started_again,
 )
 from slackwater.core.worker.slots import Slots
@@ -137,7 +136,7 @@ class Endings:
                 text += f". Its worker has a cap of {self._ledger.cap / MIB:g} MiB"
             return self.end(task, Failure(reason.cause, text))
         task.reasons += (reason,)
-        task.losses_when_staged, task.had_effect = -1, False
+        task.losses_when_staged, task.had_effect, task.child_had_effect = -1, False, False
         if has_run and not task.abandoned:
             task.restarts += reason.is_for_memory
             self._warn(task, f"will start again, because {reason.words}")
@@ -155,7 +154,8 @@ class Endings:
             self.end(task)
         elif task.has_client and not task.run.sets_up:
             self.restarting[task.run.key] = task
-            self._outbox.append(link.Restarting(task.run.key, task.run.number))
+            is_optional = task.reasons[-1].is_for_memory and not task.run.may_start_again
+            self._outbox.append(link.Restarting(task.run.key, task.run.number, is_optional))
         else:
             self._queueing.put_first(task)
 
@@ -287,7 +287,22 @@ class Endings:
         task, is_loading = slot.task, slot.request and slot.request.stage is Stage.LOADING
         self._slots.end(slot)
         if task is not None:
-            self.restart(task, reason, has_run=not (is_loading or reason is Reason.MOVED))
+            has_run = not (is_loading or reason is Reason.MOVED)
+            slot.ousted = task if has_run and reason.is_for_memory else None
+            self.restart(task, reason, has_run)
+
+    def acted(self, event: Acted) -> None:
+        """An effect that came between the choice of a victim and its end bars the restart too."""
+        slot = self._slots.at(event.slot)
+        task = slot.ousted if slot.is_ending else slot.task
+        if task is not None and self._assigned.get(task.run.key) is task:
+            task.had_effect = True
+            if slot.is_ending and task.must_go_on:
+                self.end(task, Failure(Cause.NO_ROOM, link.STOPPED_FOR_MEMORY))
+
+    def child_acted(self, news: link.ChildActed) -> None:
+        if task := self._assigned.get(news.key):
+            task.child_had_effect = True
 
     def leave(self, slot: Process, is_tainted: bool, goes_on: bool = False) -> None:
         """A process that keeps results has made its own copy of any input that it refers to."""
@@ -355,7 +370,7 @@ class Endings:
         outgrown: link.Outgrown | None,
     ) -> None:
         is_final = task.must_go_on and failure.cause in (Cause.MEMORY, Cause.NO_ROOM)
-        failure = effect_not_repeated(failure) if is_final else failure
+        failure = link.effect_not_repeated(failure) if is_final else failure
         report = link.Erred(task.run.key, failure, task.run.number, is_final, outgrown=outgrown)
         if raised:
             report.left_files, report.sent = raised.left_files, raised.sent

@@ -165,6 +165,12 @@ class SlotSaid(Struct, gc=False):
     message: FromSlot | Outcome | FromGate
 
 
+class Acted(Struct, gc=False):
+    """The page of a process, which may just have been killed, shows that its task had an effect."""
+
+    slot: int
+
+
 class SlotDied(Struct, gc=False):
     """A task process ended. A negative code is a signal."""
 
@@ -200,6 +206,7 @@ Event = (
     | SectionSizes
     | SlotSaid
     | SlotDied
+    | Acted
     | StuckOnDisk
     | Ended
     | Installed

@@ -39,6 +39,7 @@ from slackwater.protocol.exchanges import Assemble, Directory, MeasureSections, 
 from slackwater.protocol.libraries import Expected
 from slackwater.protocol.stamps import Stamps
 from slackwater.protocol.tasks import (
+    ChildActed,
     File,
     ForgetFile,
     Lease,
@@ -112,6 +113,7 @@ class WorkerMachine:
             Lease: self._leased,
             Recorded: tasks.reports.recorded,
             Restarting: tasks.endings.resume,
+            ChildActed: tasks.endings.child_acted,
             Jury: leasing.appointed,
             Fence: lambda fence: store.outbox.append(leasing.fence(fence)),
             Truce: leasing.truces.heard,
@@ -131,6 +133,7 @@ class WorkerMachine:
             HeldLocks: self._enrolment.held_locks.merge,
             events.SlotSaid: lambda said: tasks.slot_said(said.slot, said.message),
             events.SlotDied: tasks.endings.died,
+            events.Acted: tasks.endings.acted,
             events.Ended: lambda ended: slots.ended(slots.at(ended.slot)),
             events.Received: self._assembling.received,
             events.Written: lambda it: store.written(it.copy, it.error, it.packed_size, it.is_kept),

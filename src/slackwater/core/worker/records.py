@@ -62,6 +62,7 @@ class Task(Struct, gc=False, eq=False):
     card: Card | None = None
     rank: tuple[int, ...] = ()  # see queueing.py
     had_effect: bool = False  # in its present run, when its process was last heard from
+    child_had_effect: bool = False  # see ChildActed
 
     def __post_init__(self) -> None:
         """Fills in `cold_bytes`, `reused` and `fits_card`."""
@@ -98,7 +99,8 @@ class Task(Struct, gc=False, eq=False):
     @property
     def must_go_on(self) -> bool:
         """Whether starting it again would repeat an effect, which only a fault may lead to."""
-        return self.had_effect and not (self.run.may_start_again or self.run.sets_up)
+        had_effect = self.had_effect or self.child_had_effect
+        return had_effect and not (self.run.may_start_again or self.run.sets_up)
 
     @property
     def is_tied(self) -> bool:

@@ -42,15 +42,6 @@ class Reason(Enum):
         return self.cause in (Cause.MEMORY, Cause.NO_ROOM)
 
 
-def effect_not_repeated(failure: Failure) -> Failure:
-    text = (
-        f"{failure.text}. It had written a file, started a program or sent a change, so it was "
-        "not started again. Give it resources that keep other tasks off its worker or, if that "
-        "may be done twice, give it retries or annotate it repeatable"
-    )
-    return Failure(failure.cause, text, task=failure.task)
-
-
 def not_started_again(failure: Failure) -> Failure:
     """For a task that may run only once, in place of a failure that would lead to another run."""
     way_out = "Check what it had done, and then retry it"

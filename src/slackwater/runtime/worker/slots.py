@@ -178,6 +178,7 @@ class SlotDriver:
             self._install(file)
         machine = self._machine
         overhead = self._measure()
+        self._report_effects()
         held = self._arena.resident
         for slot in machine.slots.everyone:
             if (process := self._processes.get(slot.index)) and process.is_up:
@@ -280,6 +281,13 @@ class SlotDriver:
         disk = self._machine.store.disk
         return min(disk.room, most_paged(self._settings.memory_limit, disk))
 
+    def _report_effects(self) -> None:
+        """Comes before a victim may be chosen."""
+        for each in self._machine.slots.all:
+            process = self._processes.get(each.index)
+            if each.task and process and process.is_up and process.gate.had_effect:
+                self._report(events.Acted(each.index))
+
     def _report_paging(self, process: TaskProcess) -> None:
         if paged := process.gate.paged():
             self._report(events.SlotSaid(process.index, paged))
@@ -375,6 +383,8 @@ class SlotDriver:
             self._sightings.heard(message, run.key, run.group, slot.started)
         if isinstance(message, Timed) or self.recorder.heard(message):
             return
+        if isinstance(message, NeedMemory):
+            self._report_effects()
         if isinstance(message, _AT_REST):
             self._report_paging(process)
             self._report(events.SlotSaid(index, process.gate.lower()))
@@ -468,6 +478,8 @@ class SlotDriver:
             self._errands.start(_close(process, slot))
         else:
             process.kill()
+            if slot.ousted and process.gate.had_effect:
+                self._report(events.Acted(index))
         process.life.add_done_callback(gone)
 
     def _discard(self, folder: Path) -> None:

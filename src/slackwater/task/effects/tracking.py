@@ -94,7 +94,7 @@ class Effects:
             ctypes.memset(page.made, 0, ctypes.sizeof(page.made))
         self.made.clear()
         page.changed.size = 0
-        self._databases.has_marked = writes.has_shared = False
+        self._databases.has_marked = False
 
     def _begin_second_run(self, fence: Fence) -> None:
         page = self._allowance.page
@@ -116,7 +116,7 @@ class Effects:
         if page.fence and not self.has_replayed:
             _gate.slackwater_free_maps()
             page.fence = Fence.NONE
-        return bool(page.effects) or writes.has_shared
+        return bool(page.effects)
 
     def left_files(self, keeps_results: bool) -> bool:
         """An open log does not count if the task could then not run again at all."""

@@ -19,8 +19,8 @@ from slackwater.core.scheduler.tasks.saving import Saving
 from slackwater.core.scheduler.tasks.traces import elders, fenced_submitter
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts, Trace
-from slackwater.core.state.records import Result, Task
-from slackwater.protocol.tasks import MOST_WROTE, UNSEEN_FILES, Done, Erred
+from slackwater.core.state.records import RUNNING, Result, Task
+from slackwater.protocol.tasks import MOST_WROTE, UNSEEN_FILES, ChildActed, Done, Erred
 
 
 class Keeping:
@@ -99,6 +99,8 @@ class Keeping:
 
     def _pass_up(self, task: Task, traces: int) -> None:
         for elder in elders(self._cluster, task) if traces and not task.is_incidental else ():
+            if traces & Trace.EFFECT and elder.state == RUNNING and elder.worker:
+                self._cluster.tell(elder.worker, ChildActed(elder.key))
             if elder.result.is_at_scheduler or not self._add_traces(elder, traces):
                 continue
             if elder.made and traces & Trace.EFFECT and not elder.has_effect:

@@ -7,8 +7,10 @@ from collections.abc import Callable, Iterator
 from slackwater.core.scheduler.tasks.lifecycle import Lifecycle
 from slackwater.core.scheduler.tasks.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.facts import Trace
 from slackwater.core.state.records import FORGOTTEN, RUNNING, Result, Session, Task, Wait, Worker
-from slackwater.protocol.tasks import Restarting
+from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.tasks import STOPPED_FOR_MEMORY, Restarting, effect_not_repeated
 
 NOBODY = -1  # in place of a worker's process
 
@@ -43,6 +45,16 @@ class Offspring:
         elif (family := self._call_off_children(parent)) or parent.key in self._stopping:
             self._restarting[parent.key] = worker, question
             self._await(parent, family)
+        else:
+            self._answer(worker, question)
+
+    def _answer(self, worker: Worker, question: Restarting) -> None:
+        """Its worker may have stopped it before it heard of a child's effect."""
+        parent, traces = worker.task(question.key), self._cluster.traces.get(question.key, 0)
+        if parent and question.is_for_memory and traces & Trace.EFFECT and not parent.made:
+            self._states.recall(parent, stop=True)
+            failure = effect_not_repeated(Failure(Cause.NO_ROOM, STOPPED_FOR_MEMORY))
+            self._lifecycle.fail(parent, failure)
         else:
             self._cluster.tell(worker, question)
 
@@ -83,7 +95,7 @@ class Offspring:
                 del self._stopping[key]
                 self._states.waits.remove(key, Wait.CHILDREN)
                 if (asked := self._restarting.pop(key, None)) and asked[0].alive:
-                    self._cluster.tell(*asked)
+                    self._answer(*asked)
 
     def waits(self) -> Iterator[tuple[int, Wait]]:
         return ((key, Wait.CHILDREN) for key in self._stopping)

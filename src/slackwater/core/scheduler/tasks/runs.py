@@ -121,7 +121,7 @@ def _particulars(task: Task, cluster: Cluster) -> list[Any]:
     once = options.once or options.gang is not None
     fields: list[object] = [options.sets_up, is_personal, once]
     fields += [options.depth, options.logs, options.repeatable]
-    fields.append(options.repeatable or options.writes or options.incidental or options.retries > 0)
+    fields.append(options.repeatable or options.incidental or options.retries > 0)
     fields += [options.alone, width_of(task), options.resources.get(GPUS, 0.0), ()]
     if fence := fence_of(cluster, task):
         repeats = task.made or cluster.begun.get(task.key) == Begun.RESUMED
