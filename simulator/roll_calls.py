@@ -1,7 +1,8 @@
 """Schedulers stop, lose their disks and start in any order, while etcd goes back to backups.
 
 There is no clock and no job: each step runs to its end, so a seed tries many orders cheaply.
-Whoever leads must have the latest acknowledged write, for as long as any folder has it.
+Whoever leads must have the latest acknowledged write, for as long as any folder has it. In the
+end one scheduler is lost for good, and the rest start under a new name.
 """
 
 from __future__ import annotations
@@ -12,11 +13,11 @@ from dataclasses import dataclass, field, replace
 from random import Random
 
 from simulator.clock import Violation
-from slackwater.core.scheduler.leadership import roll_call
+from slackwater.core.scheduler.leadership import election, roll_call
 from slackwater.core.scheduler.leadership.ancestry import Ancestry
 from slackwater.core.scheduler.leadership.succession import Seen, Step, Term, next_step
 from slackwater.core.state.stored import Head
-from slackwater.protocol.standby import Peer
+from slackwater.protocol.standby import Hearsay, Peer
 
 CLUSTER = 7
 STEPS = 150
@@ -52,11 +53,14 @@ class Story:
         self._mark: Head | None = None
         self._leader: Member | None = None
         self._term: Term | None = None
-        self._known_to_workers: list[Peer] = []
+        self._hearsay = Hearsay()  # of the workers
+        self._former_mark: Head | None = None
+        self._is_renamed = False
 
     def run(self) -> None:
         with suppress(_Restored):
             self._run()
+            self._give_one_up()
 
     def _run(self) -> None:
         random = self._random
@@ -95,8 +99,28 @@ class Story:
                 self._stop(member)
         self._mark = self._random.choice(self._marks[-8:])
         if self._random.random() < 0.5:
-            self._known_to_workers = []
-        self.told.append(f"etcd has {self._mark.position}; {len(self._known_to_workers)} known")
+            self._hearsay = Hearsay()
+        self.told.append(f"etcd has {self._mark.position}; workers know {self._hearsay.latest}")
+
+    def _give_one_up(self) -> None:
+        self._black_out()
+        members, known = self._members, self._hearsay.latest + self._hearsay.earlier
+        # One that has never joined is waited for by nobody, and calls for no new name.
+        lost = self._random.choice([e for e in members if e.peer.address in known] or members)
+        members.remove(lost)
+        self.told.append(f"{lost.peer.address} is lost")
+        if any(each.disk.is_restored for each in members):
+            return
+        if len(members) > 2 and not self._hearsay.latest:
+            self._mark = self._marks[-1]  # see journal/bugs/two-old-folders-and-an-old-etcd.md
+        self._marks = [m for m in self._marks if any(e.disk.folder.has(m) for e in members)]
+        self._former_mark, self._mark, self._is_renamed = self._mark, None, True
+        # An empty folder is started last, or it would found a cluster of its own.
+        order = self._random.sample(members, len(members))
+        for member in sorted(order, key=lambda each: not each.disk.folder.head.epoch):
+            member.is_running = True
+            self.told.append(f"{member.peer.address} starts under a new name")
+            self._settle()
 
     def _settle(self) -> None:
         running = [each for each in self._members if each.is_running]
@@ -127,12 +151,15 @@ class Story:
             for call, each in enumerate(running)
         ]
         own = answers.pop(running.index(member))
-        if roll_call.forgetful(own, answers, disk.leader):
-            is_vouched = bool(self._known_to_workers)
-            if not (is_vouched or len(running) == len(self._members)):  # then an operator says so
-                return False
-            own.rivals = [*own.rivals, *self._known_to_workers]
-        return not (roll_call.ahead(own, answers, mark) or roll_call.absent(own, answers))
+        standing = roll_call.Standing("first", disk.rivals, member.peer.address, disk.leader)
+        hearsay = [self._hearsay] if self._hearsay.latest else []
+        snapshot = election.Snapshot(
+            own, standing, answers, mark, self._is_renamed, self._former_mark, hearsay
+        )
+        verdict = election.decide(snapshot)
+        if len(running) == len(self._members):  # then an operator says so
+            verdict = election.decide(replace(snapshot, excused=verdict.doubted))
+        return not verdict.obstacle
 
     def _write(self, leader: Member, running: list[Member]) -> None:
         """Every running scheduler follows, and then a write is acknowledged."""
@@ -141,7 +168,8 @@ class Story:
         self._term.with_head(folder.head.position + 1, [])
         self._mark = folder.acknowledged = folder.head
         self._marks.append(folder.head)
-        self._known_to_workers = [each.peer for each in running]
+        latest, known = [each.peer.address for each in running], self._hearsay
+        self._hearsay = Hearsay(latest, sorted({*known.latest, *known.earlier} - {*latest}))
         for member in running:
             rivals = [each.peer for each in running if each is not member]
             if member is leader:

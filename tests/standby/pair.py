@@ -2,8 +2,10 @@
 
 import os
 import signal
+import subprocess
 
 from tests.cluster.rig import eventually
+from tests.deploy.operating import SLACKWATER
 from tests.deploy.processes import free_port
 
 TOKEN = "a token for tests"
@@ -38,3 +40,10 @@ class Pair:
         """Waits for a standby to be in step, and returns the leader's index."""
         eventually(lambda: self.supervisor.check() or client.ask("status")["standbys"]["in_step"])
         return self.ports.index(int(client.link.leader.rpartition(":")[2]))
+
+
+def go_on(port, token=TOKEN):
+    """As the operator for whom that scheduler waits."""
+    words = [*SLACKWATER, "lead", f"127.0.0.1:{port}"]
+    environment = os.environ | {"SLACKWATER_TOKEN": token}
+    eventually(lambda: not subprocess.run(words, env=environment, capture_output=True).returncode)

@@ -7,7 +7,7 @@ from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler.leadership.ancestry import Ancestry
 from slackwater.core.scheduler.leadership.roll_call import Standing
 from slackwater.net.links import listen
-from slackwater.protocol.standby import Peer
+from slackwater.protocol.standby import Hearsay, Peer
 from slackwater.runtime.scheduler.failover.candidacy import Candidacy
 from tests.cluster.fleet import TOKEN
 
@@ -15,6 +15,9 @@ from tests.cluster.fleet import TOKEN
 class SlowEtcd:
     def __init__(self):
         self.may_answer = threading.Event()
+
+    def mark_of(self, cluster_name):
+        return None
 
     def answers(self):
         return []
@@ -27,7 +30,7 @@ def test_a_standby_that_a_worker_names_while_etcd_is_slow_is_waited_for(monkeypa
     monkeypatch.setattr("slackwater.runtime.scheduler.failover.candidacy.ASKING_SECONDS", 60)
 
     async def name_both(channel, _):
-        channel.send(["a:1", "c:1"])
+        channel.send(Hearsay(["a:1", "c:1"], ["b:1"]))
 
     async def roll_calls():
         worker, etcd = await listen("127.0.0.1", 0, TOKEN, name_both, max_connections=4), SlowEtcd()
@@ -42,7 +45,7 @@ def test_a_standby_that_a_worker_names_while_etcd_is_slow_is_waited_for(monkeypa
         )
         candidacy = Candidacy(settings, Peer("b:1", "b"), standing, TOKEN, workers)
         try:
-            return [await candidacy.obstacle(etcd, Ancestry()) for _ in range(2)]
+            return [await candidacy.obstacle(etcd, Ancestry(), True) for _ in range(2)]
         finally:
             worker.close()
 

@@ -13,6 +13,7 @@ from slackwater.runtime.scheduler.state.journal import OWN_SHELF, Journal
 from tests.cluster.fleet import TOKEN
 from tests.deploy.operating import Schedulers, joins, run
 from tests.deploy.processes import eventually, free_port
+from tests.standby.pair import go_on
 
 
 @pytest.mark.parametrize("has_worker", [True, False])
@@ -205,6 +206,7 @@ def test_two_are_given_up_only_when_that_is_asked_for(fleet):
     eventually(lambda: "--give-up 2" in fleet.log("a"))
     fleet.kill("a")
     schedulers.start("a", "--cluster-name=second", "--give-up=2")
+    go_on(schedulers.ports["a"], TOKEN)  # as no worker has kept running
     assert Variable("v", fleet.client()).get(60) == "kept"
 
 
@@ -286,6 +288,7 @@ def test_three_schedulers_are_restored_as_documented(fleet, is_silent):
         fleet.kill(name)
         shutil.rmtree(folder / name)
     (folder / "backup").rename(folder / "a")
+    (folder / "a" / "restored").touch()
     if is_silent:
         fleet.freeze("w0")
     schedulers.start("a", "--cluster-name=second")

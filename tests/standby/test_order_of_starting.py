@@ -8,8 +8,10 @@ import pytest
 
 from slackwater import Queue, Variable
 from slackwater.core.state.stored import Shelf
+from tests.cluster.fleet import TOKEN
 from tests.deploy.operating import Schedulers, joins, run
 from tests.deploy.processes import eventually
+from tests.standby.pair import go_on
 
 
 @pytest.fixture
@@ -119,6 +121,7 @@ def test_a_new_name_gives_up_on_a_lost_scheduler_which_can_follow_later(fleet, s
     fleet.freeze("b")
     fleet.kill("a"), fleet.kill("b")
     schedulers.start("a", "--cluster-name=second")
+    go_on(schedulers.ports["a"], TOKEN)  # as no worker has kept running
     change(fleet)
     assert schedulers.start("b").wait(60) == 2
     schedulers.start("b", "--cluster-name=second")
@@ -160,6 +163,7 @@ def test_a_damaged_row_at_the_leader_is_repaired(fleet, schedulers, shelf, copy)
     client.publish_dataset(2, name="second")
     fleet.kill("a"), fleet.kill("b")
     schedulers.start(leader, "--cluster-name=second")
+    go_on(schedulers.ports[leader], TOKEN)
     fleet.worker("w0")
     client = fleet.client()
     assert (client.get_dataset("first").result(60), client.get_dataset("second")) == (1, 2)

@@ -14,7 +14,7 @@ from slackwater.runtime import StartError
 from slackwater.runtime.scheduler.failover.etcd import Etcd
 from tests.cluster.rig import eventually
 from tests.deploy.processes import free_port
-from tests.standby.pair import TOKEN, Pair
+from tests.standby.pair import TOKEN, Pair, go_on
 
 
 def read(path):
@@ -70,6 +70,7 @@ def test_a_folder_keeps_what_a_restored_etcd_and_an_old_leader_lack(etcd, tmp_pa
     store.close()
 
     pair.start(1, "--cluster-name=without it")
+    go_on(pair.ports[1])  # as no worker has kept running
     with Client(pair.address, token=TOKEN, set_as_default=False) as client:
         pair.start(0, "--cluster-name=without it")
         eventually(lambda: client.ask("status")["standbys"]["parted"])

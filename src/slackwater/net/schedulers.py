@@ -18,6 +18,7 @@ from slackwater.net.addresses import normal_addresses
 from slackwater.net.channel import Channel
 from slackwater.net.links import Purpose, WrongToken, WrongVersion, connect
 from slackwater.net.lookups import Lookups
+from slackwater.protocol.standby import Hearsay
 from slackwater.protocol.tokens import Token
 
 SUSPECT_SECONDS = 2.5  # of silence from a leader, after which the others are tried
@@ -25,6 +26,7 @@ PROBE_SECONDS = 0.25
 CROWD_SECONDS = 10.0  # more for a handshake with a new leader, which everyone calls at once
 FILE_SECONDS = 1.0  # for which a try waits for the scheduler file
 MOST_LEARNT = 8
+MOST_REMEMBERED = 64  # that leaders named earlier
 HEAD_START_SECONDS = 0.05  # of the other addresses, over a scheduler's direct one
 # A look-up is reused for this share of the wait so far. At most, it must be well within the 1.5 s
 # for which a restarted scheduler waits for the next worker, as the name may have moved.
@@ -66,7 +68,7 @@ class Schedulers:
         self._connect = partial(connect, as_worker=as_worker)
         self._given = addresses.split(",")
         self._learnt: list[str] = []
-        self.named: list[str] = []  # the last leader and its standbys, in its own words
+        self.hearsay = Hearsay()
         self._name = ""  # what the leader calls itself, which may not be how it was reached
         self._found: Channel | None = None  # to a new leader, which is spared a second handshake
         self._watching: asyncio.Task[None] | None = None
@@ -88,8 +90,14 @@ class Schedulers:
     def learn(self, named: list[str] | None) -> None:
         """Takes what a Ping says: the leader, and then its standbys."""
         if named:
-            self._name, self.named = named[0], named
-            self._learnt = list(dict.fromkeys(named + self._learnt))[:MOST_LEARNT]
+            earlier = [e for e in self.hearsay.latest + self.hearsay.earlier if e not in named]
+            self.hearsay = Hearsay(named, earlier[:MOST_REMEMBERED])
+            self._add(named)
+
+    def _add(self, addresses: list[str]) -> None:
+        if addresses:
+            self._name = addresses[0]
+            self._learnt = list(dict.fromkeys(addresses + self._learnt))[:MOST_LEARNT]
 
     async def connect(self, token: Token, timeout: float = STALL_SECONDS) -> Channel:
         """Tries for a control link, which is aborted if it falls silent and another one leads."""
@@ -117,7 +125,7 @@ class Schedulers:
             threading.Thread(target=self._read_file, args=[self._reading], daemon=True).start()
             await asyncio.wait([asyncio.wrap_future(self._reading)], timeout=FILE_SECONDS)
         if self._reading is not None and self._reading.done():
-            self.learn(self._reading.result())
+            self._add(self._reading.result())
             self._reading = None
 
     def _read_file(self, outcome: Future[list[str]]) -> None:

@@ -23,6 +23,13 @@ class Peer(Struct, array_like=True, frozen=True):
         return self.address == other.address or self.folder == other.folder
 
 
+class Hearsay(Struct, array_like=True):
+    """The addresses of the schedulers that leaders have named to a worker since it started."""
+
+    latest: list[str] = []  # the last leader, and then its standbys
+    earlier: list[str] = []  # all others
+
+
 class Has(Message):
     """A page of the checksums of the standby's literals, by key. 0 is for one that is lost.
 
@@ -60,6 +67,12 @@ class Stored(Message):
 
     number: int
     room: int = 0  # bytes that its disk could take now
+
+
+class Echo(Message):
+    """The leader sends it back behind its writes so far, so the standby knows when it had all."""
+
+    sent_at: float  # on the standby's clock
 
 
 class Marked(Message):
@@ -104,6 +117,6 @@ class Delete(Message):
     literals: list[int]
 
 
-FromStandby = Has | Follow | Stored | Piece
-_Reply = Parted | Vouched
+FromStandby = Has | Follow | Stored | Piece | Echo
+_Reply = Parted | Vouched | Echo
 ToStandby = Rows | Commit | Put | Delete | Marked | Rivals | Fetch | FetchRow | _Reply | Ping

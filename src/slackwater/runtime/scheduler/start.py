@@ -21,6 +21,7 @@ from slackwater.core.state.native import use_huge_pages
 from slackwater.core.state.stored import Row
 from slackwater.net.listener import bind
 from slackwater.runtime.health import answering_probes
+from slackwater.runtime.scheduler.failover.candidacy import opening
 from slackwater.runtime.scheduler.failover.standby import Standby
 from slackwater.runtime.scheduler.failover.standing import begin_alone
 from slackwater.runtime.scheduler.main import Scheduler, now
@@ -97,7 +98,9 @@ def run_scheduler(
                 serving, porter, publish
             )
 
-    with contextlib.closing(_open_journal(settings)) as journal:
+    with opening(settings, address):
+        journal = _open_journal(settings)
+    with contextlib.closing(journal):
         uvloop.run(main(journal))
 
 

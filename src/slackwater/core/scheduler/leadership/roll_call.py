@@ -36,6 +36,9 @@ class Answer(Struct, array_like=True):
     rivals: list[Peer]
     call: int  # random, and new whenever what was heard before may be out of date
     heard: list[int]  # others' calls. Only an answer that has one's own is known to be fresh
+    has_data: bool = False
+    is_opening: bool = False  # its folder, so all else is yet to come
+    is_restored: bool = False  # an operator has put a backup in its place
 
 
 def answer(peer: Peer, folder: Ancestry, rivals: list[Peer], call: int, at: list[Answer]) -> Answer:
@@ -63,7 +66,8 @@ def forgetful(own: Answer, answers: list[Answer], leader: Peer | None) -> list[P
         each.peer
         for _, present in _rivals(own, answers)
         for each in present
-        if not each.folder.head.epoch
+        if each.is_restored
+        or not each.folder.head.epoch
         or (leader and each.peer.is_same(leader) and not each.folder.has(own.folder.acknowledged))
     )
     return list(dict.fromkeys(found))

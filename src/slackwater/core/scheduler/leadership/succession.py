@@ -6,11 +6,12 @@ acknowledges. Only a scheduler whose journal has the marked write may take the l
 acknowledged is ever lost, whatever the clocks say and however old a disk is.
 
 etcd may itself go back to a backup. So each folder also notes the latest mark, and does not
-follow a leader that lacks that write. Nor does it lead on etcd's word alone: see `roll_call`.
+follow a leader that lacks that write. Nor does it lead on etcd's word alone: see `election`.
 """
 
 from __future__ import annotations
 
+from collections import deque
 from collections.abc import Hashable
 from dataclasses import dataclass
 from enum import Enum, auto
@@ -33,6 +34,7 @@ LEASE_SECONDS = 3  # etcd's least is 2; a takeover takes this long, and up to tw
 UNRENEWED_SECONDS = 7.0  # then a leader gives up; etcd extends leases when it elects its own
 SILENT_BEATS = 12  # from a standby, before writes stop waiting for it
 LOST_BEATS = 120  # and before its link is given up, so that it must catch up from the start
+SLOW_BEATS = 20  # for which a write waits for a standby that is heard
 STUCK_BEATS = 24  # for which a standby could store what the leader can't; clients wait for 40
 NEARLY_WRITES = 50  # behind, from where a standby is waited for, or it might never catch up
 GRACE_SECONDS = 2.0  # for a leader that is still heard to take its lease again
@@ -103,6 +105,7 @@ class Term:
         self._stored = self._marking = self._marked = self._noted = 0
         self._stuck_beats = self._full_beats = 0
         self._renewed = now
+        self._stored_by_beat = deque([0] * SLOW_BEATS, SLOW_BEATS)
 
     def head(self, number: int) -> Head:
         return Head(self._epoch, number, self._cluster)
@@ -132,7 +135,8 @@ class Term:
         if standby := self._standbys.get(link):
             standby.room = room
             standby.stored, standby.silent_beats, standby.missed_at = stored, 0, inf
-            standby.awaited = stored >= max(self._marking - NEARLY_WRITES, 1)
+            overdue = self._stored_by_beat[0]
+            standby.awaited = stored >= max(self._marking - NEARLY_WRITES, overdue, 1)
 
     def left(self, link: Hashable) -> None:
         if standby := self._standbys.get(link):
@@ -145,6 +149,7 @@ class Term:
         the leader that hears nothing, and a mark of its own would let no one succeed it.
         `wants` is the room that a standby must have for its disk to be better than this one.
         """
+        self._stored_by_beat.append(self._stored)
         for link, standby in list(self._standbys.items()):
             standby.silent_beats += 1
             if standby.gone or standby.silent_beats > SILENT_BEATS:

@@ -6,14 +6,17 @@ import asyncio
 import contextlib
 import random
 import secrets
+import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from math import inf
+from pathlib import Path
 
 from msgspec.msgpack import Decoder
+from msgspec.structs import replace
 
 from slackwater.config.settings import SchedulerSettings
-from slackwater.core.scheduler.leadership import roll_call
+from slackwater.core.scheduler.leadership import election, roll_call
 from slackwater.core.scheduler.leadership.ancestry import Ancestry
 from slackwater.core.scheduler.leadership.roll_call import Answer, Standing
 from slackwater.core.scheduler.leadership.succession import (
@@ -24,19 +27,44 @@ from slackwater.core.scheduler.leadership.succession import (
 )
 from slackwater.core.state.stored import Head
 from slackwater.net.links import Purpose, connect
-from slackwater.protocol.standby import Peer
+from slackwater.protocol.standby import Hearsay, Peer
 from slackwater.protocol.tokens import Token
 from slackwater.runtime import StartError
 from slackwater.runtime.scheduler.failover.etcd import Etcd
-from slackwater.runtime.scheduler.failover.standing import GIVING_UP, is_new_name, named
+from slackwater.runtime.scheduler.failover.standing import is_new_name, this_peer
+from slackwater.runtime.scheduler.failover.tethers import BLIND_SECONDS, Tethers
+from slackwater.runtime.scheduler.state.journal import JOURNAL_FILE, RESTORED_FILE
 
-BLIND_SECONDS = 10.0  # without an answer from etcd, in which it could have been restored
 FORMER_BEATS = 2 * LEASE_SECONDS / BEAT_SECONDS  # then the former name is alive, and this is a copy
 WORKERS_ASKED, ASKING_SECONDS = 32, 3.0
-_ADDRESSES = Decoder(list[str])
+_HEARSAY = Decoder(Hearsay)
+
+
+@contextlib.contextmanager
+def opening(settings: SchedulerSettings, address: str) -> Iterator[None]:
+    """Around the reading of a folder, which may be long. No other founds a cluster meanwhile."""
+    answer = Answer(this_peer(settings, address), Ancestry(), [], 0, [], is_opening=True)
+    opened = threading.Event()
+
+    def announce(etcd: Etcd) -> None:
+        with contextlib.closing(etcd):
+            while not opened.is_set():
+                with contextlib.suppress(OSError):
+                    return etcd.answer(answer)
+                opened.wait(BEAT_SECONDS)
+
+    if settings.etcd and Path(settings.state_dir, JOURNAL_FILE).expanduser().exists():
+        etcd = Etcd(settings.etcd, settings.cluster_name)
+        threading.Thread(target=announce, args=[etcd], name="etcd", daemon=True).start()
+    try:
+        yield
+    finally:
+        opened.set()
 
 
 class Candidacy:
+    """Gathers the snapshot from which `election.decide` says whether this one may lead."""
+
     def __init__(
         self,
         settings: SchedulerSettings,
@@ -47,20 +75,19 @@ class Candidacy:
     ) -> None:
         """`workers` gives the addresses of those that the folder knows."""
         self.standing = standing
-        self.has_watched = False  # ever since it last heard from a leader whose heir it was
+        self.current_at = -inf  # when it last had every write of a leader whose heir it was
         self.looked_at = -inf
+        self.seen = Seen("", None)
         self.doubt = ""  # why it waits for an operator, while that is all that it waits for
+        self._settings = settings
         self._name, self._folder_name = settings.cluster_name, settings.state_dir
         self._peer, self._token, self._workers = peer, token, workers
-        self._most_given_up = settings.give_up
-        self._former_schedulers = settings.former_schedulers
-        self._hearsay: asyncio.Task[None] | None = None
-        # During this call: whom workers have named, and whom an operator has answered for.
-        self._named: set[str] | None = None
-        self._doubted: set[Peer] = set()
-        self._excused: set[Peer] = set()
+        self._watched_since = inf  # etcd, without a sign that it has gone back
+        self._asking: asyncio.Task[None] | None = None
+        # During this call: what workers have said, and whom an operator has answered for.
+        self._hearsay: list[Hearsay] | None = None
+        self._doubted = self._excused = frozenset[Peer]()
         self._call = self._former_beats = 0
-        self._seen = Seen("", None)
 
     @property
     def _is_renamed(self) -> bool:
@@ -74,101 +101,71 @@ class Candidacy:
                 f"without some of the work in {self._folder_name}. Give it that name too{noted}"
             )
         was_blind = time.monotonic() - self.looked_at > BLIND_SECONDS
-        if was_blind or (seen.mark or Head()) < (self._seen.mark or Head()):
-            self.has_watched = False
-        if was_blind or seen != self._seen:
+        if was_blind or (seen.mark or Head()) < (self.seen.mark or Head()):
+            self._watched_since = time.monotonic()
+        if was_blind or seen != self.seen:
             self._call, self._former_beats = secrets.randbits(63), 0
-            if self._hearsay is not None:
-                self._hearsay.cancel()
-            self._hearsay, self._named, self._doubted, self._excused = None, None, set(), set()
-        self.looked_at, self._seen, self.doubt = time.monotonic(), seen, ""
+            if self._asking is not None:
+                self._asking.cancel()
+            self._asking = self._hearsay = None
+            self._doubted = self._excused = frozenset()
+        self.looked_at, self.seen, self.doubt = time.monotonic(), seen, ""
 
     def go_on(self) -> None:
         """An operator says that nobody went on from the folders that are in doubt now."""
         self._excused |= self._doubted
 
-    def believes_mark(self, folder: Ancestry) -> bool:
-        return self.has_watched and folder.acknowledged <= (self._seen.mark or Head())
+    async def believes_mark(self, folder: Ancestry, tethers: Tethers) -> bool:
+        """Whether etcd can't have gone back since this one had all, so it needs no roll call."""
+        is_sound = folder.acknowledged <= (self.seen.mark or Head())
+        has_watched = self._watched_since <= self.current_at
+        return is_sound and has_watched and await tethers.has_run_since(self.current_at)
 
-    async def obstacle(self, etcd: Etcd, folder: Ancestry) -> str:
+    async def obstacle(self, etcd: Etcd, folder: Ancestry, has_data: bool) -> str:
         """Answers the roll call. Says why this scheduler must wait, if it must."""
-        mark = self._seen.mark
-        gives_up = mark is None and is_new_name(self.standing, self._name)
-        answers: list[Answer] = await asyncio.to_thread(etcd.answers)
-        told = self._named  # once, as workers may answer while this waits for etcd
-        rivals = self.standing.rivals + self._named_by_workers()
-        own = roll_call.answer(self._peer, folder, rivals, self._call, answers)
-        forgetful = roll_call.forgetful(own, answers, self.standing.leader)
-        needs_workers = bool(forgetful or (rivals and gives_up)) and not told
-        if needs_workers and (self._hearsay is None or self._hearsay.done()):
-            # In the background, or an empty folder would miss this one's answer and lead.
-            self._hearsay = asyncio.create_task(self._ask_workers())
-        if own not in answers:
-            await asyncio.to_thread(etcd.answer, own)
-        if ahead := roll_call.ahead(own, answers, mark):
-            return f"no scheduler leads, and {named(ahead)} has work that this lacks. {GIVING_UP}"
-        is_from_03 = folder.head.cluster and not self.standing.cluster_name
-        if is_from_03 and (mark is None or self._former_schedulers):
-            return self._unnamed_rivals(roll_call.count_folders(own, answers))
-        if needs_workers and told is None:
-            return "asking workers which schedulers there have been"
-        absent = roll_call.absent(own, answers)
-        if gives_up and len({each.address for each in absent}) <= self._most_given_up:
-            return ""
-        if absent and gives_up:
-            return (
-                f"no scheduler leads: waiting for {named(absent)}, which may have later work. "
-                "Start those that are left under this name too. To go on without them all, start "
-                f"this one with --give-up {len(absent)}"
+        settings, standing, former_mark = self._settings, self.standing, None
+        if self._is_renamed and self.seen.mark is None:
+            former_mark = await asyncio.to_thread(etcd.mark_of, standing.cluster_name)
+        answers = await asyncio.to_thread(etcd.answers)
+        own = roll_call.answer(self._peer, folder, standing.rivals, self._call, answers)
+        is_restored = Path(settings.state_dir, RESTORED_FILE).expanduser().exists()
+        verdict = election.decide(
+            election.Snapshot(
+                replace(own, has_data=has_data, is_restored=is_restored),
+                standing,
+                answers,
+                self.seen.mark,
+                is_new_name(standing, self._name),
+                former_mark,
+                self._hearsay,
+                self._excused,
+                settings.give_up,
+                settings.former_schedulers,
             )
-        if absent:
-            return (
-                f"no scheduler leads: waiting for {named(absent)}, which may have later work. "
-                "Start it. If its folder is lost, start every other scheduler, and then that one "
-                f"on an empty folder. {GIVING_UP}"
-            )
-        self._doubted = set() if told else set(forgetful)
-        if self._doubted - self._excused:
-            self.doubt = (
-                f"no scheduler leads: the folder of {named(forgetful)} is empty or has gone back, "
-                "and no worker has kept running, so nothing says whether a scheduler that joined "
-                "it has later work. Start every scheduler that still has its folder. If none leads "
-                f"then, go on from this one with: slackwater lead {self._peer.address}"
-            )
-        return self.doubt
-
-    def _unnamed_rivals(self, answered: int) -> str:
-        """A folder from 0.3 names none, and this etcd may not know of its latest work."""
-        if not self._former_schedulers:
-            return (
-                f"no scheduler leads: {self._folder_name} is from 0.3 or earlier, and this etcd "
-                "can't tell whether it has the latest work. Use the former etcd and cluster_name, "
-                "or start all N schedulers that are left with --former-schedulers N"
-            )
-        if (lacking := self._former_schedulers - answered) > 0:
-            return f"no scheduler leads: waiting for {lacking} more, which may have later work"
-        return ""
-
-    def _named_by_workers(self) -> list[Peer]:
-        known = {self._peer.address, self.standing.address}
-        known.update(each.address for each in self.standing.rivals)
-        said = sorted((self._named or set()) - known)
-        return [Peer(each, f"a worker names {each}") for each in said]
+        )
+        if verdict.wants_workers and (self._asking is None or self._asking.done()):
+            self._asking = asyncio.create_task(self._ask_workers())
+        self._doubted, self.doubt = verdict.doubted, verdict.obstacle if verdict.doubted else ""
+        if verdict.own not in answers:
+            await asyncio.to_thread(etcd.answer, verdict.own)
+        return verdict.obstacle
 
     async def _ask_workers(self) -> None:
         """A lost folder can't name the standbys that had joined it, but a worker was told."""
 
-        async def ask(worker: str) -> list[str]:
+        async def ask(worker: str) -> Hearsay:
             with contextlib.suppress(OSError, ValueError):  # formats before 4 have only its name
                 async with asyncio.timeout(ASKING_SECONDS):
                     channel = await connect(worker, self._token, Purpose.SCHEDULERS)
                     with contextlib.closing(channel):
-                        return await channel.receive(_ADDRESSES)
-            return []
+                        return await channel.receive(_HEARSAY)
+            return Hearsay()
 
         workers = self._workers()
         asked = random.sample(workers, min(len(workers), WORKERS_ASKED))
-        self._named = {each for told in await asyncio.gather(*map(ask, asked)) for each in told}
+        told = await asyncio.gather(*map(ask, asked))
+        earlier = self._hearsay or []
+        self._hearsay = earlier + [each for each in told if each.latest and each not in earlier]
 
     async def end_former_name(self, etcd: Etcd, folder: Ancestry) -> bool:
         """So that the schedulers that were given up don't lead again, beside this one.

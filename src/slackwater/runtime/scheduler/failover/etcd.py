@@ -27,6 +27,7 @@ _NO_MARK = "-"  # sorts before any mark
 _NO_SPACE = (
     "it is out of space (NOSPACE); compact and defragment it, and then run `etcdctl alarm disarm`"
 )
+Member = tuple[str, int, bool]  # its host and port, and whether it speaks TLS
 _Member = http.client.HTTPConnection
 
 
@@ -130,8 +131,15 @@ class Etcd:
             self._request(member, "kv/deleterange", probe)
         return joined, strangers
 
+    @property
+    def members(self) -> list[Member]:
+        return [(e.host, e.port, isinstance(e, http.client.HTTPSConnection)) for e in self._members]
+
     def look(self) -> Seen:
         return self._look(self._leader, self._mark)
+
+    def mark_of(self, cluster_name: str) -> Head | None:
+        return self._look(*_keys(cluster_name)).mark
 
     def _look(self, *keys: str) -> Seen:
         ranges = [{"request_range": {"key": key}} for key in keys]

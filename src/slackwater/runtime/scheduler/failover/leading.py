@@ -18,6 +18,7 @@ from slackwater.core.scheduler.leadership.succession import BEAT_SECONDS, Term
 from slackwater.core.state.stored import Head, Row
 from slackwater.net.channel import Channel
 from slackwater.protocol.standby import (
+    Echo,
     Follow,
     FromStandby,
     Has,
@@ -176,6 +177,8 @@ class Leading:
                     self._moved.set()
                 case Has(checksums):
                     shipping.damaged(checksums)
+                case Echo():
+                    shipping.send(message)
                 case Piece(data):
                     shipping.arrived(data)
 

@@ -19,7 +19,17 @@ from slackwater.core.scheduler.leadership.succession import BEAT_SECONDS
 from slackwater.core.state.stored import Row, Shelf
 from slackwater.net.channel import Channel
 from slackwater.protocol.base import Ping
-from slackwater.protocol.standby import Commit, Delete, Fetch, FetchRow, Marked, Peer, Rivals, Rows
+from slackwater.protocol.standby import (
+    Commit,
+    Delete,
+    Echo,
+    Fetch,
+    FetchRow,
+    Marked,
+    Peer,
+    Rivals,
+    Rows,
+)
 from slackwater.protocol.transfers import Put
 from slackwater.runtime import StartError
 from slackwater.runtime.scheduler.state.journal import DamagedRow, Journal
@@ -35,7 +45,7 @@ DAMAGED_SECONDS = 30.0  # between tries at a snapshot of a damaged journal
 MOST_QUEUED_BYTES = 1024 * MIB  # past which the standby starts again from a snapshot
 
 T = TypeVar("T")
-_Message = Delete | Fetch | Marked | Rivals | Ping
+_Message = Delete | Echo | Fetch | Marked | Rivals | Ping
 _Item = tuple[int, list[Row]] | int | _Message  # a write, or a literal's key
 
 
@@ -70,7 +80,7 @@ class Shipping:
         self._theirs = {}
         self.arrived(b"")
 
-    def send(self, message: Marked) -> None:
+    def send(self, message: Marked | Echo) -> None:
         self._outbox.put_nowait(message)
 
     def feed(self, may: bool) -> None:
@@ -91,7 +101,7 @@ class Shipping:
 
     def write(self, number: int, rows: list[Row]) -> None:
         self._outbox.put_nowait((number, rows))
-        self._queued_bytes += _size(rows)
+        self._queued_bytes += size_of(rows)
         if self._queued_bytes > MOST_QUEUED_BYTES:
             self._channel.abort()
 
@@ -134,7 +144,7 @@ class Shipping:
                     case int(key):
                         await self._ship_literal(key, self._literals.checksums.get(key, 0))
                     case (number, rows):
-                        self._queued_bytes -= _size(rows)
+                        self._queued_bytes -= size_of(rows)
                         if number > included:
                             await ship_rows(channel, rows)
                             await self._commit(Commit(number))
@@ -207,7 +217,7 @@ def pages(keys: list[int]) -> Iterator[list[int]]:
     return (keys[at : at + PAGE_KEYS] for at in range(0, len(keys), PAGE_KEYS))
 
 
-def _size(rows: list[Row]) -> int:
+def size_of(rows: list[Row]) -> int:
     return sum(len(blob or b"") for _, _, blob in rows)
 
 

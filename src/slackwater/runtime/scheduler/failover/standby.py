@@ -20,6 +20,7 @@ from msgspec.structs import astuple, replace
 from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler.base.events import Replay
 from slackwater.core.scheduler.leadership.ancestry import ACKNOWLEDGED, Ancestry, replacing
+from slackwater.core.scheduler.leadership.election import GIVING_UP
 from slackwater.core.scheduler.leadership.roll_call import Standing
 from slackwater.core.scheduler.leadership.succession import (
     BEAT_SECONDS,
@@ -32,7 +33,7 @@ from slackwater.core.scheduler.leadership.succession import (
 )
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.core.state.keys import Keys
-from slackwater.core.state.stored import EXPENDABLE, Row, Shelf, decode
+from slackwater.core.state.stored import EXPENDABLE, Head, Row, Shelf, decode
 from slackwater.net.channel import Channel
 from slackwater.net.handshake import is_local
 from slackwater.net.links import Purpose, WrongToken, WrongVersion, connect
@@ -40,6 +41,7 @@ from slackwater.observe.acceptor import plan_port
 from slackwater.protocol.standby import (
     Commit,
     Delete,
+    Echo,
     Fetch,
     FetchRow,
     Follow,
@@ -58,8 +60,14 @@ from slackwater.runtime import StartError
 from slackwater.runtime.scheduler.failover.candidacy import Candidacy
 from slackwater.runtime.scheduler.failover.etcd import Etcd
 from slackwater.runtime.scheduler.failover.leading import Deposed, Leading
-from slackwater.runtime.scheduler.failover.shipping import pages, storing_literals
-from slackwater.runtime.scheduler.failover.standing import GIVING_UP, noting, standing_of, this_peer
+from slackwater.runtime.scheduler.failover.shipping import (
+    MOST_QUEUED_BYTES,
+    pages,
+    size_of,
+    storing_literals,
+)
+from slackwater.runtime.scheduler.failover.standing import noting, standing_of, this_peer
+from slackwater.runtime.scheduler.failover.tethers import Tethers
 from slackwater.runtime.scheduler.failover.vacancy import Vacancy
 from slackwater.runtime.scheduler.state.journal import RESTORED_FILE, Journal
 from slackwater.runtime.scheduler.state.literals import MISMATCH
@@ -123,6 +131,8 @@ class Standby:
         self._to_leader: Channel | None = None
         self._obstructed_beats = 0
         self._has_read_store = False
+        self._disk_test: asyncio.Task[None] | None = None
+        self._behind_snapshot = 0  # bytes of writes that have queued while that is stored
 
     async def win(self, stop: Callable[[Exception], None]) -> tuple[SchedulerMachine, Leading]:
         """Returns once this scheduler leads."""
@@ -130,6 +140,7 @@ class Standby:
         followed, vacant_since, candidacy = "", inf, self._candidacy
         with (
             contextlib.closing(Etcd(self._settings.etcd, self._settings.cluster_name)) as etcd,
+            contextlib.closing(Tethers(etcd)) as tethers,
             contextlib.closing(Vacancy(self._settings, self._keys, candidacy.go_on)) as vacancy,
         ):
             while True:
@@ -152,10 +163,11 @@ class Standby:
                         following = None
                     step = self._next_step(seen, time.monotonic() - vacant_since)
                     if not seen.leader:
-                        step = await self._call_roll(etcd, step)
+                        step = await self._call_roll(etcd, tethers, step)
                     await vacancy.show(candidacy.doubt if step is Step.WAIT else "")
                     if step is Step.FOLLOW and not following and seen.leader != self._address:
-                        followed = seen.leader
+                        followed, self._disk_test = seen.leader, None
+                        await tethers.fasten()
                         following = asyncio.create_task(self._follow(followed))
                     elif step is Step.CAMPAIGN and (won := await self._campaign(etcd, seen, stop)):
                         self._apply(seconds=inf)
@@ -169,9 +181,13 @@ class Standby:
 
     @property
     def has_caught_up(self) -> bool:
-        """Its disk has a copy of the leader's folder, which it is following."""
-        is_following = self._to_leader is not None and not self._to_leader.closed
-        return is_following and self._machine is not None and bool(self._stored)
+        """It follows the leader, and its disk works and has all that may be acknowledged."""
+        link, candidacy = self._to_leader, self._candidacy
+        if link is None or link.closed or not self._stored or self._journal.error:
+            return False
+        sees_etcd = time.monotonic() - candidacy.looked_at < UNRENEWED_SECONDS
+        on_disk = replace(self._folder.head, position=self._stored)
+        return sees_etcd and (candidacy.seen.mark or Head()) <= on_disk
 
     def _leader_may_resume(self, vacant_since: float) -> bool:
         """One that is dead or frozen has been silent for longer than this when its lease ends."""
@@ -187,8 +203,9 @@ class Standby:
         folder, name = self._settings.state_dir, self._settings.cluster_name
         if step is Step.FOREIGN:
             raise StartError(
-                f"the state folder {folder} has data that is not the cluster {name!r}'s: give a "
-                "standby an empty folder, or give this scheduler another cluster_name"
+                f"the state folder {folder} has data that is not the cluster {name!r}'s, and may "
+                "be its only copy. To serve it, start this scheduler under another cluster_name. "
+                "To add a standby to that cluster, use another folder"
             )
         if step is Step.BEHIND:
             self._say(
@@ -197,22 +214,30 @@ class Standby:
             )
         return step
 
-    async def _call_roll(self, etcd: Etcd, step: Step) -> Step:
-        if step is Step.CAMPAIGN and self._candidacy.believes_mark(self._folder):
+    async def _call_roll(self, etcd: Etcd, tethers: Tethers, step: Step) -> Step:
+        candidacy = self._candidacy
+        is_able = step is Step.CAMPAIGN and await self._disk_works()
+        if is_able and await candidacy.believes_mark(self._folder, tethers):
             return step
-        if (
-            obstacle := await self._candidacy.obstacle(etcd, self._folder)
-        ) and step is Step.CAMPAIGN:
-            self._obstructed_beats += 1
-            if self._obstructed_beats > QUIET_BEATS:
-                self._say(obstacle)
-            return Step.WAIT
-        return step
+        obstacle = await candidacy.obstacle(etcd, self._folder, self._has_data)
+        if step is not Step.CAMPAIGN or (is_able and not obstacle):
+            return step
+        self._obstructed_beats += 1
+        if self._obstructed_beats > QUIET_BEATS:
+            self._say(obstacle or "this scheduler can't lead until its disk takes a write")
+        return Step.WAIT
+
+    async def _disk_works(self) -> bool:
+        """No one leads from a disk that is failing, but it must go on answering the roll call."""
+        if self._disk_test is None:
+            self._disk_test = asyncio.create_task(self._journal.flush(_NO_CHANGE))
+        if works := bool((await asyncio.wait([self._disk_test], timeout=BEAT_SECONDS))[0]):
+            self._disk_test = None
+        return works
 
     async def _campaign(
         self, etcd: Etcd, seen: Seen, stop: Callable[[Exception], None]
     ) -> Leading | None:
-        await self._journal.flush(_NO_CHANGE)  # so that no one leads from a disk that is failing
         if not await self._candidacy.end_former_name(etcd, self._folder):
             return None
         asked_at = time.monotonic()
@@ -242,12 +267,13 @@ class Standby:
             await self._check_reachable(channel)
             if self._machine is not None:  # its records can't be freed, or brought up to date
                 raise Deposed(f"it must catch up anew with the leader at {leader}")
-            self._stored = 0
+            self._stored = self._behind_snapshot = 0
             _send_checksums(channel, ours)
             folder = self._folder
             heads = astuple(folder.head), astuple(folder.acknowledged)
+            asked_at = time.monotonic()
             channel.send(Follow(self._peer, *heads, self._dashboard))
-            await self._copy(channel)
+            await self._copy(channel, asked_at)
         except _CannotStore as error:
             self._say(f"can't keep up with the leader: {error}")
             channel.abort()
@@ -271,7 +297,7 @@ class Standby:
                 f"start this scheduler with --host {to_leader.local_host}"
             )
 
-    async def _copy(self, channel: Channel) -> None:
+    async def _copy(self, channel: Channel, asked_at: float) -> None:
         journal = self._journal
         rows: list[Row] = []
         is_heir = False
@@ -289,6 +315,8 @@ class Standby:
                     channel.send(Piece(journal.find(shelf, name, checksums)))
                 case Vouched():
                     is_heir = True
+                case Echo(sent_at):
+                    asked_at = max(asked_at, sent_at)
                 case Rivals(peers):
                     journal.write(self._note_rivals(peers), lambda: None)
                 case Marked(number):
@@ -307,6 +335,8 @@ class Standby:
                     self._folder.apply(rows)
                     self._follow_keys(rows)
                     self._writing.append(time.monotonic())
+                    if not (self._stored or replaces_all):
+                        self._behind_snapshot += size_of(rows)
                     self._has_data |= any(row[0] in _DATA and row[2] for row in rows)
                     stored = rows + self._note_rivals(message.rivals) if replaces_all else rows
                     written = partial(self._written, channel, number, replaces_all)
@@ -319,7 +349,7 @@ class Standby:
                         asyncio.get_running_loop().call_soon(self._apply)
                     self._unapplied += [rows[at : at + step] for at in range(0, len(rows), step)]
                     rows = []
-            self._candidacy.has_watched = is_heir
+            self._candidacy.current_at = asked_at if is_heir else -inf
 
     def _follow_keys(self, rows: Iterable[Row]) -> None:
         for row in rows:
@@ -367,7 +397,7 @@ class Standby:
 
     def _written(self, channel: Channel, number: int, replaced_all: bool) -> None:
         if replaced_all:  # so the folder is no backup any more
-            Path(self._settings.state_dir, RESTORED_FILE).unlink(missing_ok=True)
+            Path(self._settings.state_dir, RESTORED_FILE).expanduser().unlink(missing_ok=True)
         self._writing.popleft()
         self._stored = number
         channel.send(Stored(number, self._journal.disk.room()))
@@ -378,10 +408,17 @@ class Standby:
             await asyncio.sleep(BEAT_SECONDS)
             silent = silent + 1 if channel.last_heard == heard else 0
             heard = channel.last_heard
-            waiting_since = min(self._literal_moved, next(iter(self._writing), inf))
-            if not silent and time.monotonic() - waiting_since < SLOW_WRITE_SECONDS:
+            if not silent and self._is_keeping_up():
                 channel.send(Stored(self._stored, self._journal.disk.room()))
+                channel.send(Echo(time.monotonic()))
         channel.abort()
+
+    def _is_keeping_up(self) -> bool:
+        """A snapshot may take any time to store, as no write waits for it."""
+        if self._writing and not (self._stored or self._journal.error):
+            return self._behind_snapshot < MOST_QUEUED_BYTES
+        waiting_since = min(self._literal_moved, next(iter(self._writing), inf))
+        return time.monotonic() - waiting_since < SLOW_WRITE_SECONDS
 
     def _say(self, text: str) -> None:
         if text != self._said:

@@ -10,14 +10,13 @@ from msgspec import msgpack
 
 from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler.leadership.ancestry import ACKNOWLEDGED, Ancestry, replacing
+from slackwater.core.scheduler.leadership.election import GIVING_UP, named
 from slackwater.core.scheduler.leadership.roll_call import Standing
 from slackwater.core.scheduler.leadership.succession import Term
 from slackwater.core.state.stored import Row, Shelf
 from slackwater.protocol.standby import Peer
 from slackwater.runtime import StartError
 from slackwater.runtime.scheduler.state.journal import OWN_SHELF, Journal
-
-GIVING_UP = "To go on without that work, start this scheduler under a new --cluster-name"
 
 
 def this_peer(settings: SchedulerSettings, address: str) -> Peer:
@@ -32,10 +31,6 @@ def standing_of(journal: Journal) -> Standing:
 
 def noting(standing: Standing) -> list[Row]:
     return [(OWN_SHELF, 0, None), (OWN_SHELF, 0, msgpack.encode(standing))]
-
-
-def named(peers: list[Peer]) -> str:
-    return " and ".join(f"{peer.address} ({peer.folder})" for peer in peers)
 
 
 def is_new_name(standing: Standing, name: str) -> bool:

@@ -47,6 +47,7 @@ log = logging.getLogger(__name__)
 _Repair = tuple[int, bytes, int]  # a checksum and blob, for the row at a position
 
 FORMAT_VERSION = 7
+JOURNAL_FILE = "journal.sqlite"
 RESTORED_FILE = "restored"  # in the state folder: see docs/guides/backups.md
 RETRY_SECONDS = 0.5
 _PAGE_BYTES = 4 * KIB
@@ -101,7 +102,7 @@ class Journal:
         self._measured = 0.0
         self._folder = Path(folder).expanduser().absolute()
         self.disk = Disk(self._folder)
-        self._path = self._folder / "journal.sqlite"
+        self._path = self._folder / JOURNAL_FILE
         self._log = self._folder / "journal.sqlite-wal"
         self._failed: Callable[[Exception], None] = lambda error: log.error("%s", error)
         self._shortage = Shortage(self._folder / "ballast")

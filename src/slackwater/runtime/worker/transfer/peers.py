@@ -114,7 +114,7 @@ class Peers:
         if channel.encrypted:
             channel.count_sent = self._count_sent
         if purpose is Purpose.SCHEDULERS:
-            channel.send(self._schedulers.named)
+            channel.send(self._schedulers.hearsay)
         while purpose is Purpose.DATA:
             request = await channel.receive(_REQUEST, REQUEST_BYTES)
             if channel.ticket and not await self._is_vouched_for(channel.ticket):

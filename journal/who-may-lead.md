@@ -1,0 +1,52 @@
+# Who may lead
+
+## The problem
+
+Five scripts had a scheduler lead without confirmed work. The decision was spread over a coroutine
+that awaited etcd between its steps, and the simulator ran a paraphrase of it with no new names.
+
+## The rule
+
+`election.decide` is one function of one snapshot, and the simulator calls that function. A rival
+that is empty, restored or given up can't say who joined it. Someone else must:
+
+| Witness | Why it counts |
+|---|---|
+| A worker that knew this scheduler | It has been told of every standby since. A newer worker has not |
+| The former name's mark, with a second folder | Nobody went past the mark. With three schedulers, no other is left |
+| The file `restored` | An operator has chosen this past |
+| `slackwater lead` | An operator says so |
+
+The former mark alone was tried first, as it spares a lone survivor the command. But an etcd that is
+restored to the moment when a standby stopped looks just like a power cut then. With a second folder
+that takes [four schedulers](bugs/two-old-folders-and-an-old-etcd.md).
+
+Of 3,000 simulated stories, 2,105 end under a new name, and none of those loses a write. Two did
+while the simulator could lose a scheduler that had never joined: the survivor then gave up the
+wrong one. Nothing waits for such a scheduler, so no operator would take a new name for it. One
+story (seed 2116) loses a write without a new name, because a former leader's disk is rolled back
+without the file `restored`, etcd goes back too, and no worker is left.
+
+## Skipping the roll call
+
+A takeover can't wait for the dead leader, so it must trust etcd. A standby did so unless it had
+been blind for 10 s.
+
+| Option | Outcome |
+|---|---|
+| Lower that below the 3.5 s in which a standby is left behind | Rejected. When the leader's machine also had etcd's leader, the standby is blind for about as long, and would never take over |
+| Watch the revision | A snapshot from during the pause never seems to go back |
+| Keep a connection open to each member | Chosen. A restore stops the members, and an election does not |
+
+The standby also sends an `Echo` at each beat, which returns behind the leader's writes. So it knows
+when it last had all, and old pings in its socket prove nothing. It takes over if one connection has
+lasted from then until now. A proxy that keeps its connections while etcd restarts would hide that,
+so the limit of 10 s stays too.
+
+It costs four `HEAD` requests a second to each member, and one round trip at a takeover. If the
+leader is lost just as every member restarts, the standby waits for it.
+
+## Slow standbys
+
+A write now waits at most 5 s for a standby that is heard. A link of their own for large values would
+keep the cluster protected meanwhile, but each value would then need its own acknowledgement.
