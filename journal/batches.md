@@ -216,9 +216,7 @@ words in an earlier one. On an idle machine, before the later sinks, files and s
 | A shuffle's output | Its sources differ in their types, its labels are evenly spaced, or it [follows Dask's stages](exchange.md#rechunks-and-slower-cases) |
 | `repartition` to fewer partitions, and each later step of a group-by | It has Arrow's floats, and is not written to Parquet. Its inputs are otherwise loaded one at a time |
 
-The steps are projections, filters, arithmetic, comparisons, `assign`, `rename`, `fillna`, `where`,
-`isin`, `astype` to numbers, `map` with a dict, `reset_index`, `set_index`, and most of `.str` and
-`.dt`. A step whose types vary from batch to batch runs on the whole instead. So does any function of
+The steps, and the types that each may look at, are [in one table](exact-operations.md). A step whose types vary from batch to batch runs on the whole instead. So does any function of
 your own, since it may look at all of its partition.
 
 | Sink | What must fit in memory, or else is paged |

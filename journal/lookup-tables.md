@@ -40,9 +40,9 @@ hash, there is no index.
 suffixes, indexes and blocks need no second copy of its rules. Calling it on just the matching part
 of the table would have needed no private name, but hashes each partition again, at about 300 ms.
 
-**Every other large merge in a task** builds an index on the spot. At first only Dask's merges of
-shuffled partitions did, through a function of ours. But users also merge inside `map_partitions`, and
-doing it within pandas serves both with less code. Milliseconds for an inner merge of a million rows:
+**Dask's other large merges** build an index on the spot. For a while every merge in a task did, even
+inside `map_partitions`. That [changed a user's own answer](bugs/join-on-a-one-level-multiindex.md), so
+those are pandas' alone again. Milliseconds for an inner merge of a million rows:
 
 | The other side | pandas | Now | |
 |---|--:|--:|---|

@@ -130,9 +130,9 @@ def test_alike_files_are_never_joined_whole(tmp_path, monkeypatch, use):
         pq.write_table(pa.table(columns), tmp_path / f"{number}.parquet")
     lengths, run = [], reads.Steps.run
 
-    def counting(steps, rows, outer):
+    def counting(steps, rows, *others):
         lengths.append(len(rows))
-        return run(steps, rows, outer)
+        return run(steps, rows, *others)
 
     def build():
         rows = dd.read_parquet(tmp_path)

@@ -90,16 +90,11 @@ def outcome(describe, function, *args, **kwargs):
         return type(error)
 
 
-def in_a_task(function):
-    """Where every merge is given its rows."""
-    always = mock.patch.multiple(matching, _is_for_all=True, LEAST_ROWS=0)
-    return always(lambda *args, **kwargs: function(*args, **kwargs))
-
-
 @pytest.fixture(autouse=True)
 def _quiet_and_always_indexed(monkeypatch):
     monkeypatch.setattr(series, "LEAST_VALUES", 1)
     monkeypatch.setattr(index, "FEW_KEYS", 2)
+    monkeypatch.setattr(matching, "LEAST_ROWS", 0)
     with warnings.catch_warnings(action="ignore"):
         yield
 
@@ -113,30 +108,32 @@ def test_merges(seed):
         except REFUSALS:
             continue
         expected = outcome(describe_with_blocks, merge_chunk, *sides, **options)
-        assert outcome(describe_with_blocks, in_a_task(merge_chunk), *sides, **options) == expected
+        got = outcome(describe_with_blocks, merging.merge_partitions, *sides, **options)
+        assert got == expected
         for table in filter(lambda side: merging.can_be_table(side, options), (LEFT, RIGHT)):
             made = merging.index_of(sides[table], merging.labels_of(table, options))
             got = outcome(describe_with_blocks, merging.merge, *sides, made, table=table, **options)
             assert got == expected
 
 
-@pytest.mark.parametrize("seed", SEEDS)
-def test_a_users_own_merges(seed):
-    pick = random.Random(seed)
-    for _ in range(ROUNDS):
-        try:
-            left, right, options = random_merge(pick)
-        except REFUSALS:
-            continue
-        del options["result_meta"]
-        options["how"] = pick.choice(["inner", "left", "right", "outer", "left_anti", "right_anti"])
-        options |= {"sort": pick.random() < 0.2, "validate": pick.choice([None] * 9 + ["m:1"])}
-        if pick.random() < 0.1:
-            options = {"how": "cross"}
-        elif pick.random() < 0.2 and "a" in left:
-            options["left_on"] = pick.choice([left.a, left.a.to_numpy(), pd.RangeIndex(len(left))])
-        got = outcome(describe_with_blocks, in_a_task(pd.merge), left, right, **options)
-        assert got == outcome(describe_with_blocks, pd.merge, left, right, **options)
+def test_a_users_own_merge_is_left_to_pandas(monkeypatch):
+    monkeypatch.setattr(matching, "pairs_between", found := mock.Mock(return_value=None))
+    rows = pd.DataFrame({"k": ["a", "b"]})
+    merging.merge_partitions(rows, rows, on="k", how="inner", result_meta=rows.iloc[:0])
+    assert len(rows.merge(rows, on="k")) == 2
+    found.assert_called_once()
+
+
+@pytest.mark.parametrize("keys", [[1.0, 2.0, np.nan], ["Bern", "Oslo", None]])
+def test_a_multiindex_of_one_level_with_a_null_label(keys):
+    rows = pd.DataFrame({"k": pd.Series(keys * 9, dtype=np.array(keys).dtype)})
+    counts = rows.value_counts(["k"], dropna=False).to_frame()
+    options = {"how": "left", "left_on": "k", "left_index": False, "right_index": True}
+    options["result_meta"] = rows.merge(counts, **options).iloc[:0]
+    expected = describe_with_blocks(merge_chunk(rows, counts, **options))
+    made = merging.index_of(counts, None)
+    got = merging.merge(rows, counts, made, table=RIGHT, **options)
+    assert describe_with_blocks(got) == expected
 
 
 def two_series(pick):
@@ -183,8 +180,8 @@ def test_pandas_does_not_hash_the_usual_keys(kind):
     )
     for on in ["k"], ["k", "j"]:
         expected = left.merge(right, "left", on=on)
-        with mock.patch("pandas.core.reshape.merge.get_join_indexers", None):
-            merged = in_a_task(left.merge)(right, "left", on=on)
+        with mock.patch("pandas.core.reshape.merge.get_join_indexers", None), matching.sought():
+            merged = left.merge(right, "left", on=on)
         pd.testing.assert_frame_equal(merged, expected)
 
 

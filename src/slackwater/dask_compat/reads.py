@@ -7,6 +7,7 @@ So the files are taken apart only if their footers show that they all have the s
 from __future__ import annotations
 
 from collections.abc import Callable, Hashable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from itertools import pairwise
 from typing import Any
@@ -17,8 +18,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from dask.task_spec import Task
 
+from slackwater.dask_compat.exact import Check
 from slackwater.dask_compat.reading.parquet import open_each
 from slackwater.exchange.notes import unspaced
+from slackwater.exchange.slices import CannotSliceError
 
 
 @dataclass(frozen=True)
@@ -29,13 +32,28 @@ class Steps:
     outer: list[Any]  # the keys of single values that were made elsewhere
     tasks: list[Task]
     join: Callable[[list[Any]], Any]
+    checks: dict[Any, Check] | None = None  # an earlier release's have none
 
-    def run(self, rows: Any, outer: tuple[Any, ...]) -> Any:
+    def on_all(self, reader: Any, parts: list[Any], outer: tuple[Any, ...]) -> Any:
+        return self.run(self.join([reader(part) for part in parts]), outer, {})
+
+    def on_one(self, reader: Any, part: Any, outer: tuple[Any, ...], indexes: list[Any]) -> Any:
+        """Adds the file's index to these. Of like files, all raise CannotSliceError or none."""
+
+        def noted(rows: Any) -> Any:
+            indexes.append(rows.index)
+            return rows
+
+        return self.run(noted(_read(reader, part)), outer, self.checks or {})
+
+    def run(self, rows: Any, outer: tuple[Any, ...], checks: dict[Any, Check]) -> Any:
         values = {**dict(zip(self.outer, outer, strict=True)), self.rows: rows}
         del rows
         last_use = {key: task for task in self.tasks for key in task.dependencies}
         for task in self.tasks:
             values[task.key] = task(values)
+            if task.key in checks and not checks[task.key].holds(values, values[task.key]):
+                raise CannotSliceError
             for key in task.dependencies:
                 if last_use[key] is task:
                     del values[key]
@@ -45,15 +63,15 @@ class Steps:
 
 def read_files(steps: Steps, reader: Any, parts: list[Any], *outer: Any) -> Any:
     """The rows that pass a filter. Only those are copied to be joined."""
-    if not _are_alike(reader, parts):
-        return steps.run(steps.join([reader(part) for part in parts]), outer)
+    if _are_alike(reader, parts):
+        with suppress(CannotSliceError):
+            return _filtered(steps, reader, parts, outer)
+    return steps.on_all(reader, parts, outer)
+
+
+def _filtered(steps: Steps, reader: Any, parts: list[Any], outer: tuple[Any, ...]) -> Any:
     indexes: list[Any] = []
-
-    def noted(rows: Any) -> Any:
-        indexes.append(rows.index)
-        return rows
-
-    whole = steps.join([steps.run(noted(_read(reader, part)), outer) for part in parts])
+    whole = steps.join([steps.on_one(reader, part, outer, indexes) for part in parts])
     if (joined := _as_one_range(indexes)) is None:
         whole.index = unspaced(whole.index)
     elif len(whole) == len(joined):
@@ -71,8 +89,9 @@ def as_read(rows: Any) -> Any:
 def read_file(steps: Steps, reader: Any, parts: list[Any], at: int, empty: Any, *outer: Any) -> Any:
     """One file's rows, for a shuffle that drops their index. If unlike, the first has them all."""
     if _are_alike(reader, parts):
-        return steps.run(_read(reader, parts[at]), outer)
-    return empty if at else steps.run(steps.join([reader(part) for part in parts]), outer)
+        with suppress(CannotSliceError):
+            return steps.on_one(reader, parts[at], outer, [])
+    return empty if at else steps.on_all(reader, parts, outer)
 
 
 def _read(reader: Any, part: Any) -> Any:

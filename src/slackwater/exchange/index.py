@@ -14,10 +14,10 @@ from pandas._libs.lib import is_range_indexer
 from pandas.api.extensions import ExtensionArray
 
 from slackwater.exchange.keys import Part, UnlikeKeysError, Words, converted, kind_of
-from slackwater.exchange.matching import Pairs
 from slackwater.exchange.native import call
 
 LEFT, RIGHT = 0, 1
+Pairs = tuple[Any, Any]  # the left's rows and the right's. None stands for each row once
 BUCKET_BYTES = 64
 WORDS_A_BUCKET = 3  # on average, of the five that it can hold
 FEW_KEYS = 2048

@@ -5,6 +5,7 @@ Stored indexes name this module.
 
 from __future__ import annotations
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any
 
@@ -79,7 +80,7 @@ Part = Words | Text
 def keys_of(frame: Any, labels: Any) -> list[Any]:
     """The arrays that a merge on these columns or levels compares. None stands for the index."""
     if labels is None:
-        if frame.index.nlevels > 1:
+        if isinstance(frame.index, pd.MultiIndex):
             raise UnlikeKeysError
         return [frame.index._values]
     try:
@@ -133,6 +134,20 @@ def roughly(values: Any) -> tuple[str, Part]:
     if _are_integers(dtype):
         return roughly(values.to_numpy(np.float64, na_value=np.nan))
     return str(dtype), converted(values, dtype)[0]
+
+
+def are_rounded(parts: Iterable[Any]) -> bool:
+    """Whether `duplicated` may take unequal values of this column for equal.
+
+    It compares Arrow's integers as floats, if one is null.
+    """
+    has_null = has_large = False
+    for part in parts:
+        if not (isinstance(part.dtype, pd.ArrowDtype) and part.dtype.kind in "iu"):
+            continue
+        has_null |= part.hasnans
+        has_large |= bool(part.count()) and max(-part.min(), part.max()) >= EXACT_IN_A_FLOAT
+    return has_null and has_large
 
 
 def is_arrow_text(values: Any) -> bool:

@@ -1,7 +1,7 @@
 """Hands pandas' merges their matching rows, which an `Index` finds several times sooner.
 
-pandas does all else, so types, columns and labels are its own. Every task process imports this, so
-it imports no library until a merge needs it.
+pandas does all else, so types, columns and labels are its own. Only Dask's merge steps are given
+their rows. A merge in a user's function is pandas' alone.
 """
 
 from __future__ import annotations
@@ -11,20 +11,19 @@ from contextlib import contextmanager
 from contextvars import ContextVar
 from typing import Any
 
-from slackwater.system.imports import after_import, imported
+import pandas as pd
+
+from slackwater.exchange.index import Pairs, pairs_between
+from slackwater.system.imports import after_import
 
 LEAST_ROWS = 20_000  # of both sides, in a merge that has no index yet
 
-Pairs = tuple[Any, Any]  # the left's rows and the right's. None stands for each row once
 
 _found: ContextVar[Pairs | None] = ContextVar("found", default=None)
-_is_for_all = False
+_is_sought = ContextVar("is_sought", default=False)
 
 
-def install(for_all: bool = False) -> None:
-    """`for_all` also finds the rows of every large merge in this process, whoever calls it."""
-    global _is_for_all
-    _is_for_all |= for_all
+def install() -> None:
     after_import("pandas.core.reshape.merge", _change, "slackwater.dask_compat.lookups")
 
 
@@ -38,6 +37,16 @@ def found(pairs: Pairs | None) -> Iterator[None]:
         _found.reset(token)
 
 
+@contextmanager
+def sought() -> Iterator[None]:
+    """The one merge that is made meanwhile builds an index on the spot, if that pays."""
+    token = _is_sought.set(True)
+    try:
+        yield
+    finally:
+        _is_sought.reset(token)
+
+
 def _change(module: Any) -> None:
     kind = module._MergeOperation
     own_indexers, own_info = kind._get_join_indexers, kind._get_join_info
@@ -46,7 +55,7 @@ def _change(module: Any) -> None:
         return _found.get() or own_indexers(merge)
 
     def info(merge: Any) -> Any:
-        pairs = _found.get() or (_pairs_of(merge) if _is_for_all and type(merge) is kind else None)
+        pairs = _found.get() or (_pairs_of(merge) if _is_sought.get() else None)
         if pairs is None:
             return own_info(merge)
         if merge.how == ("left" if merge.right_index else "right" if merge.left_index else ""):
@@ -60,14 +69,12 @@ def _change(module: Any) -> None:
 
 
 def _pairs_of(merge: Any) -> Pairs | None:
-    if len(merge.left) + len(merge.right) < LEAST_ROWS or imported("pyarrow") is None:
+    if len(merge.left) + len(merge.right) < LEAST_ROWS:
         return None
-    if merge.sort or merge.how not in ("inner", "left", "right") or getattr(merge, "anti_join", 0):
+    if merge.sort or merge.how not in ("inner", "left", "right"):
         return None
     sides = [(merge.left, merge.left_index), (merge.right, merge.right_index)]
-    levels = [side.index.nlevels for side, is_by_index in sides if is_by_index]
-    if sum(levels) > 1:  # two indexes, or one of several levels, have hash tables of their own
-        return None
-    from slackwater.exchange.index import pairs_between
-
+    indexes = [side.index for side, is_by_index in sides if is_by_index]
+    if len(indexes) > 1 or any(isinstance(each, pd.MultiIndex) for each in indexes):
+        return None  # pandas joins those by rules of their own
     return pairs_between(merge.left_join_keys, merge.right_join_keys, merge.how)

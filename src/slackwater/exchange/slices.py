@@ -18,6 +18,7 @@ import pandas as pd
 from slackwater.exchange import frames, sharing
 from slackwater.exchange.columns import has_negative_zero, is_inferred, same_dtype
 from slackwater.exchange.dictionaries import Dictionaries
+from slackwater.exchange.keys import are_rounded
 from slackwater.exchange.notes import is_spaced, unspaced
 from slackwater.exchange.pieces import Pieces, runs_of_pieces
 from slackwater.exchange.rows import Numbers, spans_of
@@ -217,6 +218,11 @@ class Slicing:
             for each in indexes
         )
 
+    def key_types(self) -> list[Any]:
+        """The other side's, and then the large one's."""
+        sides = (self.other, 1 - self.large), (next(self.slices()), self.large)
+        return [dtype for side in sides for dtype in self._keys(*side).dtypes]
+
     def has_unsteady_keys(self) -> bool:
         """Whether pandas may treat a slice's keys otherwise than the whole's.
 
@@ -228,10 +234,13 @@ class Slicing:
         def keys(frame: Any, side: int) -> list[Any]:
             return [each.array for _, each in self._keys(frame, side).items()]
 
-        others = keys(self.other, 1 - self.large)
-        types = [each.dtype for each in others + keys(next(self.slices()), self.large)]
+        others, types = keys(self.other, 1 - self.large), self.key_types()
         if self.has_two_indexes and _has_intervals(types):
             return True
+        if len(others) == 1 and any(isinstance(e, pd.ArrowDtype) and e.kind in "iu" for e in types):
+            larges = (self._keys(each, self.large)[0] for each in self.slices())
+            if are_rounded(chain([self._keys(self.other, 1 - self.large)[0]], larges)):
+                return True
         floats = (each for each in types if each.kind in "fc")
         have_one_type = all(map(same_dtype, types, types[len(others) :]))
         is_cast = self.has_two_indexes or (self.how in ("right", "outer") and not have_one_type)

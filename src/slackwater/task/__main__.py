@@ -7,7 +7,7 @@ import resource
 import sys
 from functools import partial
 
-from slackwater.exchange import grouping, matching
+from slackwater.exchange import grouping
 from slackwater.serialization import class_changes, locks
 from slackwater.system import library_options
 from slackwater.system.imports import after_import
@@ -69,7 +69,6 @@ def main(
             name, partial(locks.share_with_cluster, in_task=lambda: bool(this_worker.task))
         )
     after_import("cloudpickle.cloudpickle", enums.restore_on_load)
-    matching.install(for_all=True)
     grouping.install()
     library_options.apply_on_import()
     class_changes.begin_task(0)

@@ -3,19 +3,21 @@
 from __future__ import annotations
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import groupby, islice, pairwise
 from typing import Any
 
 import numpy as np
 import pandas as pd
+import pyarrow as pa
 
 from slackwater.dask_compat.batches import sizes
 from slackwater.dask_compat.batches.coding import Coder
 from slackwater.dask_compat.batches.partitions import Spacing, Spooled
 from slackwater.dask_compat.batches.spool import Spool
+from slackwater.dask_compat.exact import Operation, Types, family_of, is_listed
 from slackwater.exchange import sharing
-from slackwater.exchange.keys import Part, Words, is_arrow_text, text_of
+from slackwater.exchange.keys import Part, Words, text_of
 from slackwater.exchange.rows import Numbers, offsets_of
 from slackwater.exchange.slices import CannotSliceError, runs_within
 
@@ -35,6 +37,11 @@ def too_large(rows: Any, keys: int, copies: int) -> Spooled | None:
     for start in range(0, len(rows), step):
         spooled.add(rows.iloc[start : start + step])
     return spooled
+
+
+def require(operation: Operation, dtypes: Iterable[Any]) -> None:
+    if not is_listed(operation, dtypes):
+        raise CannotSliceError
 
 
 def count_buckets(rows: Spooled, keys: int) -> int:
@@ -89,6 +96,7 @@ def dealt(keys: Iterator[tuple[Any, Any]], count: int) -> Buckets:
     """Takes each batch's keys and the frame to deal. Rows are numbered, and equal keys meet."""
     buckets, start = Buckets(), 0
     for own, frame in keys:
+        require(Operation.DEAL, own.dtypes)
         hashes = np.zeros(len(own), np.uint64)
         for _, column in own.items():
             _as_hashed(column).mix_into(hashes)
@@ -103,6 +111,7 @@ def by_groups(rows: Spooled, columns: list[Any]) -> Buckets:
     like = rows.sample
     if not len(rows) or like.index.nlevels > 1 or not {*columns} <= {*like.columns}:
         raise CannotSliceError
+    require(Operation.GROUP, like[columns].dtypes)
     if any(each.name in ("object", "category") for each in like[columns].dtypes):
         raise CannotSliceError  # a category with no rows is a group too
     found = pd.concat(each.groupby(columns, dropna=False).size() for each in rows.batches())
@@ -121,14 +130,21 @@ def by_groups(rows: Spooled, columns: list[Any]) -> Buckets:
 
 def _as_hashed(column: Any) -> Part:
     """Equal keys have equal forms. A shuffle's hash won't do, as these rows may all share it."""
-    if is_arrow_text(column.array):
-        return text_of(column.array)[0]
-    if column.dtype == object or column.dtype.kind == "c":  # 1, 1.0 and True are equal
-        raise CannotSliceError
-    if column.dtype.kind == "f":  # so are the two zeros, and all NaNs
-        words = np.nan_to_num(column.to_numpy(float, na_value=0) + 0.0)
-    elif isinstance(column.dtype, np.dtype):
-        words = column.to_numpy().astype(np.int64)
+    family, values = family_of(column.dtype), column.array
+    if family is Types.TEXT:
+        return text_of(values)[0]
+    if column.dtype.kind == "f":  # the two zeros are equal, and so are all NaNs
+        words = np.nan_to_num(column.to_numpy(float, na_value=0) + 0.0).view(np.int64)
+    elif family is Types.CATEGORIES:
+        words = values.codes
+    elif family in Types.TIMES | Types.PERIODS:
+        words = values.asi8
+    elif family is Types.ARROW_TIMES:
+        times = values.__arrow_array__()
+        words = times.cast(pa.type_for_alias(f"int{times.type.bit_width}")).fill_null(0).to_numpy()
+    elif family is Types.NUMBERS:
+        words = column.to_numpy()
     else:
-        words = pd.util.hash_pandas_object(column, index=False).to_numpy()
-    return Words(np.ascontiguousarray(words).view(np.int64))
+        dtype = column.dtype.numpy_dtype
+        words = column.fillna(dtype.type(0).item()).to_numpy(dtype)
+    return Words(np.ascontiguousarray(words, np.int64))

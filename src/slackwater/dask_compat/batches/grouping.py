@@ -20,7 +20,9 @@ from slackwater.dask_compat.batches.partitions import (
     twice,
 )
 from slackwater.dask_compat.batches.sorting import Sort
+from slackwater.dask_compat.exact import Types, family_of
 from slackwater.exchange import sharing
+from slackwater.exchange.keys import are_rounded
 from slackwater.exchange.rows import offsets_of
 from slackwater.exchange.slices import CannotSliceError, are_alike
 
@@ -66,7 +68,11 @@ def _with_labels(batch: Any) -> Any:
 
 
 def _are_kept(rows: Spooled, keys_of: Callable[[Any], Any], keep: Any) -> Any:
-    are_kept, count = np.zeros(len(rows), bool), count_buckets(rows, keys_of(rows.sample).shape[1])
+    first, *others = keys_of(rows.sample).dtypes
+    may_be_rounded = not others and family_of(first) is Types.ARROW_INTEGERS
+    if may_be_rounded and are_rounded(keys_of(each)[0] for each in rows.batches()):
+        raise CannotSliceError
+    are_kept, count = np.zeros(len(rows), bool), count_buckets(rows, 1 + len(others))
     for keys, numbers in dealt(((each, each) for each in map(keys_of, rows.batches())), count):
         are_kept[numbers[~keys.duplicated(keep=keep).to_numpy()]] = True
     return are_kept

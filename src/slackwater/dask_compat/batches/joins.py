@@ -11,6 +11,7 @@ from typing import Any
 import pandas as pd
 
 from slackwater.dask_compat.batches import sizes
+from slackwater.dask_compat.batches.buckets import require
 from slackwater.dask_compat.batches.hashed import Hashed
 from slackwater.dask_compat.batches.partitions import (
     AgainError,
@@ -21,6 +22,7 @@ from slackwater.dask_compat.batches.partitions import (
     whole_of,
     widen,
 )
+from slackwater.dask_compat.exact import Operation
 from slackwater.dask_compat.lookups import merging
 from slackwater.exchange import matching, sharing
 from slackwater.exchange.columns import same_dtype
@@ -146,6 +148,7 @@ class Join:
             return None
         step = max(rows * sizes.batch_bytes() // need(rows), len(other), 1)
         slicing = Slicing(self.how, self.on, at, _slicer(large, step), other, step)
+        require(Operation.JOIN, slicing.key_types())
         if is_better_whole(rows * slicing.most_matches()):
             return None
         count = slicing.merged_rows() if slicing.most_matches() > 1 else rows

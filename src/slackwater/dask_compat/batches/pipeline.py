@@ -4,8 +4,8 @@ from __future__ import annotations
 
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import suppress
-from dataclasses import dataclass
+from contextlib import contextmanager
+from dataclasses import dataclass, field
 from enum import IntEnum
 from functools import partial
 from operator import attrgetter
@@ -29,6 +29,7 @@ from slackwater.dask_compat.batches.partitions import (
     whole_of,
 )
 from slackwater.dask_compat.batches.stored import as_part
+from slackwater.dask_compat.exact import Check, Operation
 from slackwater.dask_compat.marks import same
 from slackwater.exchange import sharing
 from slackwater.exchange.notes import is_spaced
@@ -41,7 +42,7 @@ SPLIT_PARTS = 6  # into which a batch is cut for that
 
 Values = dict[Any, Any]  # by their keys
 # Given a task and its inputs, of which some may be `Spooled`, it gives the task's result or a
-# `Source` of that. It gives NotImplemented, or raises CannotSliceError, to leave the task whole.
+# `Source` of that. It gives NotImplemented, or raises any error, to leave the task whole.
 Cutter = Callable[[Any, Values], Any]
 
 _dependencies = attrgetter("dependencies")
@@ -53,7 +54,7 @@ class Labels(IntEnum):
     KEPT = 0
     NUMBERED = 1  # from 0
     REPLACED = 2  # by columns
-    KEYED = 3  # and kept. It finds each row's output from keys, none of which may be objects
+    KEYED = 3  # and kept. It finds each row's output from its keys
 
 
 @dataclass(slots=True, eq=False)
@@ -69,6 +70,12 @@ class Pipeline:
     is_part: bool = False  # of a concatenation, which can take it as stored batches
     light: tuple[Any, ...] = ()  # the steps that only pick columns, or move labels
     splits: Any = None  # the key of its source, if a step makes lists of their words
+    # Of the steps that work row by row. An earlier release's have none, and so run whole.
+    checks: dict[Any, Check] = field(default_factory=dict)
+
+    def __setstate__(self, state: tuple[None, dict[str, Any]]) -> None:
+        """An earlier release's lacks the later fields, which get their defaults."""
+        Pipeline.__init__(self, **state[1])
 
     def __call__(self, *arguments: Any) -> Any:
         if self.may_spool and any(map(is_put_off, arguments)):
@@ -96,15 +103,14 @@ class Pipeline:
             cut = too_large(values[key], 0, SPLIT_COPIES)
             values[key] = values[key] if cut is None else cut
         if isinstance(values[key], Source):
-            try:
-                self._run_batches(key, values[key], values, left, last)
-            except CannotSliceError:
-                values[key] = values[key].whole()
+            with _or_else_whole():
+                return self._run_batches(key, values[key], values, left, last)
+            values[key] = values[key].whole()
+        return None
 
     def _run(self, key: Any, task: Any, values: Values, left: Values, last: Any) -> None:
         if cutter := self.cutters.get(key):
-            # pandas' tree of intervals has no end if over 100 are equal. A slice may build one.
-            with suppress(CannotSliceError, RecursionError):
+            with _or_else_whole():
                 if isinstance(made := cutter(task, values), Source):
                     return self._run_batches(key, made, values, left, last)
                 if made is not NotImplemented:
@@ -134,7 +140,7 @@ class Pipeline:
             given = {e: values.get(e) for task in steps.values() for e in task.dependencies}
             is_light = steps.keys() <= {*self.light}
             parts = SPLIT_PARTS if key == self.splits and not is_light else 1
-            run = partial(_Pass, source, key, steps, self.by_row, given, parts)
+            run = partial(_Pass, source, key, steps, self, given, parts)
             is_written = is_light and self.is_written and wanted == [last]
             try:
                 if is_kept := bool(is_written and source.settled and _is_steady(source.settled)):
@@ -157,12 +163,23 @@ class Pipeline:
         """A step may also take single values, which were made before."""
         steps: Values = {}
         for each, task in left.items():
-            if each in self.by_row and each not in unlike:
+            if each in self.checks and each not in unlike:
                 rows = {other for other in task.dependencies if other == key or other in steps}
                 others = task.dependencies - rows
                 if rows and all(e in self.inputs and e in values for e in others):
                     steps[each] = task
         return steps
+
+
+@contextmanager
+def _or_else_whole() -> Iterator[None]:
+    """pandas may refuse a part, as if it has only nulls. If it refuses the whole, that says why."""
+    try:
+        yield
+    except (MemoryError, NoRoomError, OSError):
+        raise
+    except Exception:
+        return
 
 
 @dataclass(slots=True)
@@ -195,7 +212,8 @@ def spooled_if_large(argument: Any) -> Any:
     if not isinstance(rows := taken(argument), File):
         return rows
     steps = {"spooled": Task("spooled", same, TaskRef("read"))}
-    return Pipeline(["read"], steps, {"spooled": Labels.KEPT}, {}, may_spool=True).run((rows,))
+    labels, checks = {"spooled": Labels.KEPT}, {"spooled": Check(Operation.MOVE)}
+    return Pipeline(["read"], steps, labels, {}, may_spool=True, checks=checks).run((rows,))
 
 
 class _UnlikeError(Exception):
@@ -213,11 +231,12 @@ class _Pass:
         source: Source,
         key: Any,
         steps: Values,
-        labels: dict[Any, Labels],
+        pipeline: Pipeline,
         given: Values,
         parts: int,
     ) -> None:
-        self._source, self._key, self._steps, self._labels = source, key, steps, labels
+        self._source, self._key, self._steps, self._labels = source, key, steps, pipeline.by_row
+        self._unchecked = {each: pipeline.checks[each] for each in steps}
         self._given, self._parts = given, parts
         self._spacings = {each: Spacing() for each in (key, *steps)}
         self._samples: Values = {}
@@ -226,7 +245,7 @@ class _Pass:
         self._with_other_levels: set[Any] = set()
         self._levels: Values = {}
         self._counts = dict.fromkeys(steps, 0)
-        self._may_be_ranges = {each for each in steps if labels[each] is Labels.REPLACED}
+        self._may_be_ranges = {each for each in steps if self._labels[each] is Labels.REPLACED}
 
     def batches_of(self, key: Any) -> Iterator[Any]:
         for batch in self._source.batches():
@@ -270,17 +289,20 @@ class _Pass:
                 raise CannotSliceError
             self._spacings[self._key].add(index_of(batch))
         for key, task in self._steps.items():
-            try:
-                values[key] = task(values)
-            except (MemoryError, NoRoomError):
-                raise
-            except Exception:  # pandas may refuse a batch, if it has only nulls, but not the whole
-                raise _UnlikeError(key) from None
-            if self._labels[key] is Labels.KEYED and _has_object_keys(task, values):
+            if not self._run_step(key, task, values):
                 raise _UnlikeError(key)
             if is_noted and len(batch):
                 self._note(key, values[key], batch)
         return values
+
+    def _run_step(self, key: Any, task: Any, values: Values) -> bool:
+        """It is checked until it has had rows. All later ones have the same types."""
+        with _or_else_whole():
+            values[key] = task(values)
+            if (check := self._unchecked.get(key)) and len(values[key]):
+                del self._unchecked[key]
+            return check is None or check.holds(values, values[key])
+        return False
 
     def _note(self, key: Any, value: Any, batch: Any) -> None:
         start = self._counts[key]
@@ -332,15 +354,6 @@ def _is_steady(rows: Spooled) -> bool:
     if not rows.is_on_disk or isinstance(rows.sample, pd.Index):
         return False
     return bool(rows.sample.index.dtype != object) and not rows.spacing.has_freq
-
-
-def _has_object_keys(task: Any, values: Values) -> bool:
-    """Equal ones, such as 1 and 1.0, get the hash of the first. A tuple makes them all text."""
-    ((source,), keys) = task.dependencies, task.args[1]
-    if (frame := values[source]).ndim == 1:
-        return object in (frame.dtype, frame.index.dtype)
-    chosen = frame.columns.isin(keys() if isinstance(keys, Task) else keys)
-    return object in [frame.index.dtype, *frame.dtypes[chosen]]
 
 
 def _has_floats_together(value: Any) -> bool:

@@ -155,7 +155,7 @@ class Pipelines:
             self._pipelines[first] = self._pipeline(plan)
         pipeline, inputs = self._pipelines[first]
         keys = [TaskRef((each, at) if type(each) is str else each[0]) for each in inputs]
-        if type(source) not in _OF_PARTS:
+        if plan.reading or type(source) not in _OF_PARTS:
             yield Task((name, at), pipeline, *keys)
         elif type(source) is TreeReduce:
             *branches, (_, parts) = _tree(source)
@@ -191,6 +191,7 @@ class Pipelines:
         used = dict.fromkeys(key for task in tasks.values() for key in _keys_in(task))
         keys = [key for key in used if key in taken and key != PARTS]
         labels = {(each._name, 0): steps.labels_of(each) for each in members}
+        by_row = {key: each for key, each in labels.items() if each is not None}
 
         def taken_as(key: Any) -> Any:
             if type(key) is not tuple or key[0] not in names:
@@ -201,12 +202,13 @@ class Pipelines:
         pipeline = Pipeline(
             [*keys, *taken & {PARTS}],
             tasks,
-            {key: each for key, each in labels.items() if each is not None},
+            by_row,
             {key: each for key, each in cutters.items() if each is not None},
             may_spool=last in self.renamed and last not in self._parts,
             is_part=last in self._parts,
             is_written=last in self.renamed and ToParquetData in map(type, self._users[last]),
             light=tuple((each._name, 0) for each in members if type(each) in steps.LIGHT),
+            checks={(e._name, 0): steps.check_of(e) for e in members if (e._name, 0) in by_row},
             splits=(source._name, 0) if any(map(steps.splits, members)) else None,
         )
         return pipeline, list(map(taken_as, keys))
@@ -262,7 +264,7 @@ class Pipelines:
             return
         if is_joined and not is_written and has_arrows_floats(expr._meta):
             return
-        plan = _Plan(members, results, reading, self._sides_of(expr))
+        plan = _Plan(members, results, reading, [] if is_given else self._sides_of(expr))
         if is_given:  # it keeps its own tasks
             plan.reading, members = partial(_given, expr._name), members[1:]
         self._plans |= dict.fromkeys((each._name for each in members), plan)

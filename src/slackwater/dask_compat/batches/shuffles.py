@@ -82,7 +82,7 @@ class _Cutting:
         is_kept = self.index == frames.KEPT
         if not (rows.is_on_disk and len(rows) > 1 and columns.is_flat(rows.sample, is_kept)):
             return False
-        if rows.in_rows:
+        if rows.in_rows or (is_kept and rows.sample.index.dtype == object):
             return False
         may_stay_spaced = is_kept and self.route is None and rows.spacing.is_even
         return not (may_stay_spaced and _are_in_order(each[self.by] for each in rows.batches()))
@@ -99,7 +99,7 @@ class _Cutting:
             yield cut
             del batch, cut
         if self.route and layout is not None:
-            cut, labels = self._cut(rows.sample[:0], layout), noted.whole()
+            cut, labels = self._cut(rows.sample.iloc[:0], layout), noted.whole()
             cut.note = frames.note_of(labels, self.by, self.index, self.route, layout)
             cut.note_place = self.note_place
             yield cut

@@ -9,8 +9,9 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
-from slackwater.dask_compat.batches.buckets import Buckets, count_buckets, too_large
+from slackwater.dask_compat.batches.buckets import Buckets, count_buckets, require, too_large
 from slackwater.dask_compat.batches.partitions import Source, Spooled, detached, numbered, twice
+from slackwater.dask_compat.exact import Operation, Types, family_of
 from slackwater.exchange import sharing
 from slackwater.exchange.rows import Numbers, offsets_of
 from slackwater.exchange.slices import CannotSliceError
@@ -34,7 +35,8 @@ class Sort:
         if (rows := too_large(values[key], len(self.by or "i"), copies=2)) is None:
             return NotImplemented
         values[key], types = rows, list(self.keys(rows.sample).dtypes)
-        if object in [*types, rows.sample.index.dtype] or rows.spacing.has_freq:
+        require(Operation.SORT, types)
+        if rows.sample.index.dtype == object or rows.spacing.has_freq:
             raise CannotSliceError
         # pandas sorts by one key with NumPy's quicksort, whose ties depend on all of the rows.
         is_stable = len(types) > 1 or _is_arrows(self.keys(rows.sample)[0].array)
@@ -79,7 +81,7 @@ class Sort:
     def _ranks(self, rows: Spooled) -> Numbers:
         keys, like = (self.keys(each)[0] for each in rows.batches()), self.keys(rows.sample)[0]
         is_ascending = bool(np.all(self.ascending))
-        if not isinstance(like.values, np.ndarray):
+        if family_of(like.dtype) not in Types.NUMBERS | Types.TIMES:
             key = pd.concat(list(map(detached, keys)), ignore_index=True)
             if self.by is None and pd.Index(key).is_monotonic_increasing:
                 return np.arange(len(rows))

@@ -21,6 +21,7 @@ from pandas.tseries.api import guess_datetime_format
 from slackwater.config.limits import MIB
 from slackwater.dask_compat.batches import sizes
 from slackwater.dask_compat.batches.partitions import AgainError, File, Handed, numbered
+from slackwater.exchange.columns import same_dtype
 from slackwater.exchange.slices import CannotSliceError, are_alike
 
 CSV_PEAK, JSON_PEAK = 4, 12  # times its text, for pandas to read a file whole
@@ -144,7 +145,10 @@ class _Csv(File):
         return is_wider
 
     def _add_categories(self, name: Any, empty: Any) -> bool:
+        """Categories that the user gave are the same in every chunk, and keep their order."""
         known = self.categories.setdefault(name, empty)
+        if same_dtype(known.dtype, empty.dtype):
+            return False
         try:
             self.categories[name] = union_categoricals([known, empty], SORTS_CATEGORIES)
         except TypeError:
@@ -160,7 +164,8 @@ class _Csv(File):
         first = next(self._parsed(block, options | {"parse_dates": None, "dtype": str}, rows))
         formats = {}
         for name in names:
-            dates = first[name].dropna()[:1].tolist() if type(name) is str and name in first else []
+            is_column = type(name) is str and name in first
+            dates = first[name].dropna().head(1).tolist() if is_column else []
             is_day_first = options.get("dayfirst", False)
             formats[name] = dates and guess_datetime_format(dates[0], is_day_first)
         if not all(formats.values()):

@@ -12,14 +12,14 @@ from typing import Any
 
 import pandas as pd
 from dask.dataframe.dask_expr import _expr
-from dask.dataframe.dask_expr._accessor import FunctionMap
 from dask.dataframe.dask_expr._shuffle import AssignPartitioningIndex
 from dask.dataframe.dask_expr.io.io import FusedIO
 from dask.task_spec import Task, TaskRef
 from fsspec.implementations.local import LocalFileSystem
-from pandas.api.types import is_scalar
 
 from slackwater.config.limits import MIB
+from slackwater.dask_compat.by_row import check_of
+from slackwater.dask_compat.exact import Operation
 from slackwater.dask_compat.exchanges import switch
 from slackwater.dask_compat.exchanges.indexes import are_columns, users_of
 from slackwater.dask_compat.exchanges.merges import is_constant
@@ -32,9 +32,8 @@ LEAST_APART = 2 * MIB  # about what is read of a file, for it to be worth its ow
 MOST_APART = 512  # partitions; more keep any cluster busy as they are
 MOST_REMOTE = 8  # files in a partition
 
-_COMPARISONS = _expr.EQ, _expr.NE, _expr.LT, _expr.LE, _expr.GT, _expr.GE
-_TESTS = _expr.And, _expr.Or, _expr.XOr, _expr.Invert, _expr.IsNa, _expr.NotNull, _expr.Between
-_TEXT_TESTS = "contains", "startswith", "endswith", "match", "fullmatch"
+# Their types follow from their inputs' types.
+_TESTS = Operation.COMPARE, Operation.LOGIC, Operation.NULLS, Operation.ISIN, Operation.TEXT_TEST
 
 Layer = dict[Hashable, Any]
 
@@ -118,7 +117,7 @@ def _regions(read: Any, users: dict[str, list[Any]]) -> list[list[Any]]:
     waiting = list(users[read._name])
     while waiting:
         expr = waiting.pop()
-        if expr._name in filters or not _is_by_row(expr):
+        if expr._name in filters or not _is_by_file(expr):
             continue
         inputs = [each._name for each in _varying(expr)]
         passed = set(map(filters.get, inputs))
@@ -171,37 +170,31 @@ def _steps(region: list[Any]) -> Any:
     read, *tasks = (expr._task((expr._name, 0), 0) for expr in region)
     inner = {task.key for task in (read, *tasks)}
     outer = {key for task in tasks for key in task.dependencies} - inner
-    return Steps(read.key, sorted(outer, key=str), tasks, read.func)
+    checks = {(expr._name, 0): check for expr in region[1:] if (check := check_of(expr))}
+    return Steps(read.key, sorted(outer, key=str), tasks, read.func, checks)
 
 
 def _passes_on(expr: Any) -> bool:
     return type(expr) in (_expr.Projection, _expr.RenameFrame, AssignPartitioningIndex)
 
 
-def _is_by_row(expr: Any) -> bool:
-    """Whether its types follow from its inputs' types, and it never looks at the index.
+def _is_by_file(expr: Any) -> bool:
+    """Whether it goes row by row, gives each file the same types, and never looks at the index.
 
     Columns must also keep their order, so that joining leaves their blocks as they are.
     """
+    if (check := check_of(expr)) is None:
+        return False
     kind = type(expr)
     if kind is _expr.Projection:
         chosen = list(expr.columns)
         return expr.ndim == 1 or chosen == [each for each in expr.frame.columns if each in chosen]
     if kind is _expr.RenameFrame:
         return isinstance(expr.operand("columns"), dict)
-    if kind is _expr.Filter:
-        return getattr(expr.predicate, "ndim", 0) == 1
     if kind is AssignPartitioningIndex:
         return not expr.index_shuffle and are_columns(expr.partitioning_index, expr.frame)
-    if kind not in (*_COMPARISONS, *_TESTS, _expr.Isin, FunctionMap) or expr.ndim != 1:
-        return False
-    if any(each.ndim == 1 and each._meta.dtype == "f4" for each in _varying(expr)):
-        return False  # numexpr, which takes only long columns, compares them as doubles
-    if kind is FunctionMap:
-        return expr.accessor == "str" and expr.attr in _TEXT_TESTS
-    return kind is _expr.Isin or all(
-        isinstance(o, _expr.Expr) or is_scalar(o) for o in expr.operands
-    )
+    is_test = check.operation in _TESTS and expr.ndim == 1 and kind is not _expr.DropnaSeries
+    return is_test or kind is _expr.Filter
 
 
 def _varying(expr: Any) -> list[Any]:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from typing import Any
 
+import pandas as pd
 from dask.dataframe.dask_expr import _expr
 
 from slackwater.dask_compat.exchanges.indexes import are_columns
@@ -23,7 +24,8 @@ def keys_of(merge: Any) -> tuple[list[Any], list[Any]] | None:
         (merge.left, merge.left_on, merge.left_index),
         (merge.right, merge.right_on, merge.right_index),
     ):
-        is_flat, names = side._meta.index.nlevels == 1, [*side._meta.index.names, *side.columns]
+        is_flat = not isinstance(side._meta.index, pd.MultiIndex)
+        names = [*side._meta.index.names, *side.columns]
         listed = list(labels) if isinstance(labels, list | tuple) else [labels]
         if by_index and is_flat:
             keys.append([INDEX])

@@ -16,7 +16,9 @@ import pyarrow as pa
 from dask.task_spec import TaskRef
 
 from slackwater.dask_compat.batches import sizes
+from slackwater.dask_compat.batches.buckets import require
 from slackwater.dask_compat.batches.partitions import Spooled, detached, end_to_end
+from slackwater.dask_compat.exact import Operation
 from slackwater.exchange import sharing
 from slackwater.exchange.slices import CannotSliceError
 from slackwater.system.linux import trim_heap
@@ -82,7 +84,7 @@ class Total:
             del whole
         result = parts[0]
         if len(parts) > 1 or (groups and result.ndim == 2 and len(self.columns or ()) > 1):
-            like = _call(task, first[self.columns], None if codes is None else codes[:1])
+            like = _call(task, first[self.columns], None if codes is None else codes.head(1))
             labels, result = like.columns, pd.concat(parts, axis=1)
             result = result.iloc[:, result.columns.get_indexer(labels)].set_axis(labels, axis=1)
             # A row of totals has one type.
@@ -105,10 +107,11 @@ class _Groups:
     def __init__(self, slices: Iterable[list[Any]], options: dict[str, Any]) -> None:
         firsts, places = [], []  # of each slice's distinct keys
         for keys in slices:
+            require(Operation.GROUP, (each.dtype for each in keys))
             own = keys[0].groupby(keys, sort=False, observed=True, dropna=False).ngroup().to_numpy()
             firsts.append([each.iloc[np.unique(own, return_index=True)[1]] for each in keys])
             places.append(own.astype(np.min_scalar_type(len(firsts[-1][0]))))
-        keys = [pd.concat(each, ignore_index=True) for each in zip(*firsts, strict=True)]
+        keys = [end_to_end(list(each)) for each in zip(*firsts, strict=True)]
         chosen = {name: options[name] for name in ("sort", "observed", "dropna") if name in options}
         grouped = pd.Series(np.arange(len(keys[0]))).groupby(keys, **chosen)
         groups, members = grouped.ngroup().fillna(-1).to_numpy(np.int64), grouped.min()

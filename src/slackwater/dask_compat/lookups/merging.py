@@ -1,4 +1,4 @@
-"""Dask's merge of a partition with a lookup table that has an `Index`. Stored tasks name it."""
+"""Dask's merge step, with its rows matched by an `Index`. Stored tasks name this module."""
 
 from __future__ import annotations
 
@@ -9,7 +9,7 @@ import pandas as pd
 from dask.dataframe.multi import merge_chunk
 
 from slackwater.exchange import matching
-from slackwater.exchange.index import LEFT, MOST_ROWS, Index
+from slackwater.exchange.index import LEFT, MOST_ROWS, Index, Pairs
 from slackwater.exchange.keys import UnlikeKeysError, keys_of
 from slackwater.system.imports import refuse_unknown_versions
 
@@ -36,16 +36,24 @@ def index_of(table: Any, labels: Any) -> Index | None:
     return None
 
 
+def merge_partitions(left: Any, right: Any, **options: Any) -> Any:
+    """Of which neither has an index yet."""
+    with matching.sought():
+        return merge_chunk(left, right, **options)
+
+
 def merge(left: Any, right: Any, index: Index | None, *, table: int, **options: Any) -> Any:
     """The side that is not the `table` may be any rows, such as a slice of a partition."""
     pairs = _pairs((left, right), index, table, options) if index else None
-    if pairs and options["how"] == "leftsemi":  # so that Dask does not look for repeats
+    if pairs is None:
+        return merge_partitions(left, right, **options)
+    if options["how"] == "leftsemi":  # so that Dask does not look for repeats
         options["how"] = "inner"
     with matching.found(pairs):
         return merge_chunk(left, right, **options)
 
 
-def _pairs(sides: Any, index: Index, table: int, options: dict[str, Any]) -> matching.Pairs | None:
+def _pairs(sides: Any, index: Index, table: int, options: dict[str, Any]) -> Pairs | None:
     rows, how = sides[1 - table], options["how"]
     if type(rows) is not pd.DataFrame or not 0 < len(rows) < MOST_ROWS:
         return None

@@ -91,17 +91,19 @@ def _merge(merge: Any) -> Any:
     sides = merge.left, merge.right
     table = LEFT if merge.left.npartitions < merge.right.npartitions else RIGHT
     is_lookup = sides[table].npartitions == 1 < merge.npartitions
-    if not (is_lookup and merging.can_be_table(table, merge.kwargs)):
-        return merge
-    options = merge.kwargs | {"result_meta": merge._meta, "table": table}
-    index = _index_of(sides[table], table, options)
+    options = merge.kwargs | {"result_meta": merge._meta}
+    indexes: list[Any] = []
+    if is_lookup and merging.can_be_table(table, merge.kwargs):
+        options["table"] = table
+        indexes.append(_index_of(sides[table], table, options))
+    function = merging.merge if indexes else merging.merge_partitions
 
     @uniform
     def task(name: Any, at: int) -> Task:
-        inputs = (merge._blockwise_arg(each, at) for each in (*sides, index))
-        return Task(name, merging.merge, *inputs, **options)
+        inputs = (merge._blockwise_arg(each, at) for each in (*sides, *indexes))
+        return Task(name, function, *inputs, **options)
 
-    return changed(merge, [*merge.operands, index], _task=task)
+    return changed(merge, [*merge.operands, *indexes], _task=task)
 
 
 def _broadcast(join: Any) -> Any:
