@@ -1,7 +1,12 @@
 """A task that outgrows every worker is paged: it runs once, is right, and keeps to the cap."""
 
+import ctypes
+import errno
+import mmap
+import multiprocessing
 import operator
 import os
+import resource
 import socket
 import struct
 import subprocess
@@ -13,10 +18,10 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from slackwater import TaskMemoryError, wait
+from slackwater import DataLost, TaskMemoryError, wait
 from tests.cluster import chores
 from tests.cluster.paged_work import confine, noise, random_work
-from tests.cluster.rig import MIB, Rig
+from tests.cluster.rig import MIB, Rig, eventually
 
 CAP = 160 * MIB
 
@@ -133,3 +138,127 @@ def test_at_the_spill_limit_the_error_names_the_file_and_what_would_help(tmp_pat
         with pytest.raises(TaskMemoryError, match=words):
             small.client.submit(expand, source, key="big").result(120)
         assert small.client.submit(operator.neg, 1).result(60) == -1
+
+
+def test_a_paged_programs_unbuffered_output_is_whole(rig):
+    def run():
+        script = f"kept = b'x' * {3 * CAP // 2}\nfor _ in range(50): print('y' * 200_000)"
+        return len(subprocess.check_output([sys.executable, "-u", "-c", script]))
+
+    assert rig.on("0", run).result(120) == 50 * 200_001
+
+
+def test_paged_appends_stay_whole(rig, tmp_path):
+    def append(letter):
+        kept, line = noise(3 * CAP // 2, 8), letter.encode() * 3 * MIB + b"\n"
+        (tmp_path / letter).touch()
+        eventually(lambda: all((tmp_path / each).exists() for each in "01"))
+        with open(tmp_path / "lines", "ab", buffering=0) as file:
+            return [file.write(line) for _ in range(20)], len(kept)
+
+    rig.client.gather([rig.on(name, append, name) for name in "01"])
+    with open(tmp_path / "lines", "rb") as lines:
+        assert [line == line[:1] * 3 * MIB + b"\n" for line in lines] == [True] * 40
+
+
+@pytest.mark.parametrize("has_rival", [False, True])
+def test_an_append_of_more_than_the_cap_is_whole_or_fails(rig, tmp_path, has_rival):
+    def append():
+        data, done = noise(3 * CAP // 2, 9), threading.Event()
+
+        def rival():
+            while has_rival and not done.is_set():
+                file.write(b"x")
+
+        with open(tmp_path / "all", "ab", buffering=0) as file, ThreadPoolExecutor(1) as pool:
+            pool.submit(rival)
+            return file.write(data), done.set()
+
+    if has_rival:
+        with pytest.raises(TaskMemoryError, match="midst of an append"):
+            rig.on("0", append).result(120)
+    else:
+        assert rig.on("0", append).result(120)[0] == 3 * CAP // 2
+        assert (tmp_path / "all").read_bytes() == noise(3 * CAP // 2, 9).tobytes()
+
+
+def test_paged_memory_is_not_locked(rig):
+    def lock():
+        kept, libc = noise(2 * CAP, 10), ctypes.CDLL(None, use_errno=True)
+        kept.sum()
+        return libc.mlock(ctypes.c_void_p(kept.ctypes.data), MIB), ctypes.get_errno()
+
+    assert rig.on("0", lock).result(120) == (-1, errno.ENOMEM)
+
+
+def test_memory_that_could_not_be_cleared_is_not_taken_for_zeros(rig):
+    def clear():
+        memory = mmap.mmap(-1, 8 * MIB, mmap.MAP_PRIVATE)
+        memory.write(b"x" * 8 * MIB)
+        noise(2 * CAP, 11).sum()
+        limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+        try:
+            memory.madvise(mmap.MADV_DONTNEED)
+        except OSError:
+            return 0
+        finally:
+            resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+        return memory[MIB]
+
+    assert rig.on("0", clear).result(120) == 0
+
+
+def test_a_block_grows_rightly_if_maps_lie_below_the_heap(rig):
+    script = f"""
+kept, grown = b"k" * {3 * CAP // 2}, bytearray()
+for _ in range(3):
+    grown += b"x" * {20 * MIB}
+    kept.count(b"k")
+print(grown.count(b"x"))
+"""
+    words = ["sh", "-c", 'ulimit -s unlimited && exec "$@"', "sh", sys.executable, "-c", script]
+    assert int(rig.on("0", subprocess.check_output, words).result(120)) == 60 * MIB
+
+
+def test_the_files_that_forks_leave_count_for_the_spill_limit():
+    def rounds():
+        values = noise(3 * CAP // 2, 12)
+        for _ in range(6):
+            values += 1
+            os.waitpid(os.fork() or os._exit(0), 0)
+
+    with (
+        Rig(1, cap=CAP, spill_limit=3 * CAP) as small,
+        pytest.raises(TaskMemoryError, match="spill limit"),
+    ):
+        small.client.submit(rounds).result(120)
+
+
+@pytest.mark.xfail(strict=True, reason="damaged-page-file-goes-unnoticed")
+def test_a_damaged_page_file_is_noticed(rig):
+    def work():
+        kept = b"k" * 2 * CAP
+        links = {int(each.name): os.path.realpath(each) for each in os.scandir("/proc/self/fd")}
+        (file,) = (number for number, path in links.items() if "slackwater-pages-" in path)
+        block, at = mmap.mmap(-1, 4096), 0
+        while block[:] != b"k" * 4096:
+            at = os.lseek(file, at + 4096, os.SEEK_DATA)
+            os.preadv(file, [block], at)
+        block[:1] = b"x"
+        os.pwrite(file, block, at)
+        return kept.count(b"k")
+
+    task = rig.on("0", work)
+    assert isinstance(task.exception(120), DataLost) or task.result() == 2 * CAP
+
+
+@pytest.mark.xfail(raises=TaskMemoryError, reason="idle-fork-is-not-paged")
+def test_a_task_is_paged_beside_its_idle_forks():
+    def work():
+        first = np.ones(32_000_000)
+        with multiprocessing.get_context("fork").Pool(2) as pool:
+            return sum(pool.map(abs, range(4))) + first.sum() + np.ones(32_000_000).sum()
+
+    with Rig(1, cap=2 * CAP) as rig:
+        assert rig.client.submit(work).result(120) == 64_000_006

@@ -188,6 +188,16 @@ def test_the_failure_says_what_was_in_the_way(paged, words):
     assert re.search(words, erred.failure.text) and node.take(End)
 
 
+@pytest.mark.parametrize("error", [errno.EIO, errno.EROFS])
+def test_a_failing_disk_sends_a_paged_task_elsewhere(error):
+    node = Pages()
+    node.run(1)
+    node.outgrows()
+    node.says(0, Paged(error=error))
+    (erred,) = node.take(Erred)
+    assert erred.failure.cause is Cause.NO_ROOM and node.machine.store.disk.error
+
+
 def test_a_paged_task_that_waits_for_others_leaves_them_the_worker():
     node = Pages(slots=2)
     node.run(1), node.run(2), node.outgrows(0)

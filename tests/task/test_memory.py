@@ -358,6 +358,19 @@ def test_freed_heap_never_stands_in_the_way_of_a_block_that_fits(worker):
     assert worker.run(lambda: len(b"x" * 2 * SIZE)) == 2 * SIZE
 
 
+@pytest.mark.parametrize("turn", range(4))
+def test_nor_does_it_if_another_thread_measures_while_it_is_given_back(worker, turn):
+    def start():
+        libc, lock = ctypes.CDLL(None), ctypes.byref(ctypes.c_int())
+        libc.pthread_spin_init(lock, 0), libc.pthread_spin_lock(lock)
+        threading.Thread(target=libc.pthread_spin_lock, args=[lock]).start()  # ticks, with no GIL
+        os.pinned = [bytearray(SIZE // 2), bytearray(MIB)][1]
+
+    worker.run(start)
+    worker.most = worker.held - SIZE // 2 + 2 * SIZE + 8 * MIB
+    assert worker.run(lambda: len(b"x" * 2 * SIZE)) == 2 * SIZE
+
+
 def test_zeros_from_used_heap_are_zeros(worker):
     def task():
         for size in (SIZE // 4, SIZE // 2 + 5, SIZE // 8 + 1):

@@ -15,6 +15,7 @@ def test_its_second_run_appends_nothing(fleet, monkeypatch):
     monkeypatch.chdir(fleet.folder)
     names = [each.__name__ for each in APPENDERS]
     fleet.scheduler("--recovery-wait=0")
+    assert fleet.command("retire", "--gone", "0").returncode == 0  # its machine is not this one
     fleet.worker("0")
     client = fleet.client()
     for name in (*names, "stays"):

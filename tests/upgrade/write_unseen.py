@@ -1,6 +1,7 @@
 """Writes unseen-6.tar.xz: tasks whose appends left no stamp, for `test_unseen_appends`.
 
-Run it with the Python of release 0.5: `python tests/upgrade/write_unseen.py unseen-6.tar.xz`.
+Run it with the Python of release 0.5, under a host name of its own, as `write_folder.py` is:
+`python tests/upgrade/write_unseen.py unseen-6.tar.xz`.
 """
 
 import os

@@ -5,6 +5,8 @@ from __future__ import annotations
 import ctypes
 import os
 import struct
+from functools import cache
+from pathlib import Path
 from typing import Any
 
 from slackwater.system.portable import IS_LINUX
@@ -20,6 +22,7 @@ _STATX = struct.Struct(
 _SYS_FUTEX = 202 if IS_LINUX and os.uname().machine == "x86_64" else 98
 _FUTEX_WAKE = 1
 _M_TRIM_THRESHOLD, _M_TOP_PAD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -2, -3, -8
+_START_BRK = 44  # among the fields of /proc/PID/stat that follow the command's name
 _LARGEST_OPTION = (1 << 31) - 1
 
 libc: Any = ctypes.CDLL(None, use_errno=True) if IS_LINUX else None  # any client may import this
@@ -70,9 +73,15 @@ def keep_heap(largest_block: int, most_free: int, step: int) -> None:
     libc.mallopt(_M_TOP_PAD, step)
 
 
+@cache
+def _heap_start() -> int:
+    return int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[_START_BRK])
+
+
 def is_in_heap(address: int) -> bool:
+    """Maps can lie on either side of the heap."""
     libc.sbrk.restype = ctypes.c_size_t
-    return bool(address < libc.sbrk(ctypes.c_ssize_t(0)))
+    return bool(_heap_start() <= address < libc.sbrk(ctypes.c_ssize_t(0)))
 
 
 def trim_heap() -> None:

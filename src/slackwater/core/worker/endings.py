@@ -8,7 +8,7 @@ from collections import deque
 from slackwater.config.limits import MIB
 from slackwater.core.worker.disk import AT_LIMIT
 from slackwater.core.worker.events import Acted, SlotDied
-from slackwater.core.worker.paging import Paging
+from slackwater.core.worker.paging import DISK_FAILS, Paging
 from slackwater.core.worker.pausing import Pausing
 from slackwater.core.worker.printing import Printing
 from slackwater.core.worker.processes.process import Process, pinned_bytes
@@ -98,7 +98,7 @@ class Endings:
             self._store.disk.failed("a result could not be written", self._store.now)
             self.refuse(task)
         elif slot.pager and code == -signal.SIGBUS:
-            self._cannot_page(slot, task, "the spill disk is full or failing")
+            self._cannot_page(slot, task, DISK_FAILS)
         elif event.overreached:
             self.end(task, Failure(Cause.LOST, OVERREACHED))
         elif event.overheld:
@@ -276,6 +276,9 @@ class Endings:
 
     def _cannot_page(self, slot: Process, task: Task, obstacle: str) -> None:
         assert slot.pager is not None
+        if obstacle == DISK_FAILS:  # another worker's may be sound
+            self._store.disk.failed("a task's memory could not be paged", self._store.now)
+            return self.end(task, Failure(Cause.NO_ROOM, f"was being paged, but {obstacle}"))
         size = max(slot.pager.size, slot.peak)
         failure = self.too_large(f"needs {size // MIB:,} MiB or more")
         if source := slot.pager.latest.source:

@@ -37,12 +37,17 @@ MOST_SLOW_SWEEPS, MOST_SLOWDOWN = 100, 10
 MANY_STREAMS, CRAWLING_SLOWDOWN, CRAWLING_SECONDS = 64, 7, 100.0
 THRASHING_SECONDS = 20.0  # with faults of either size. It then fails, once that is half of its time
 
+DISK_FAILS = "the spill disk is full or failing"
 _THRASHES = "it uses that memory in no order, and did next to nothing but wait for the disk"
 _OBSTACLES = {
     errno.ENOSPC: "the spill disk is full",
     errno.EDQUOT: "the spill disk is full",
     errno.EBUSY: "one of its threads could not be stopped",
     errno.EBADF: "it has closed the file that it was paged to",
+    errno.EMFILE: "it has so many files open that none is left for that",
+    errno.EMSGSIZE: "another wrote into the midst of an append that was too large for one call",
+    errno.EIO: DISK_FAILS,
+    errno.EROFS: DISK_FAILS,
     errno.ENODEV: "a device may be using its memory",
 }
 

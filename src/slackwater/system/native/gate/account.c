@@ -26,7 +26,7 @@
 #define TOGETHER_US 200        /* within which threads share one measurement */
 
 struct page *page;
-cell credit, arriving, copying, reopened, trimmed, threads = 1;
+cell credit, arriving, copying, reopened, trimmed, trimming, threads = 1;
 int is_root;
 PER_THREAD int inside;
 
@@ -120,9 +120,10 @@ static int64_t count_copies(int64_t growth) {
 
 static void measure(int64_t allocated) {
     int64_t statm[6], now = now_us(), spent = issued - credit;
+    int was_trimmed = atomic_exchange(&trimmed, 0); /* first, so that a trim that ends meanwhile tells the next too */
     faulted = 0;
     if (!read_numbers("/proc/self/statm", statm, 6)) { /* out of descriptors: assume the worst */
-        pending += spent;
+        pending += spent, trimmed |= was_trimmed;
         return;
     }
     int64_t growth = (statm[1] - statm[2]) * page_size - resident;
@@ -134,7 +135,7 @@ static void measure(int64_t allocated) {
     /* The heap has holes, so what is allocated there is counted by block, not by address space. */
     int64_t end = is_root ? (int64_t)sbrk(0) : 0, mapped = statm[5] * page_size - end - outside_heap;
     outside_heap += mapped;
-    int shrank = atomic_exchange(&trimmed, 0) || page->untidy || end < heap_end;
+    int shrank = was_trimmed || trimming || trimmed || page->untidy || end < heap_end;
     int64_t widening = shrank ? MAX(mapped, 0) - MAX(growth, 0) : mapped - growth;
     widening += atomic_exchange(&reopened, 0);
     heap_end = end;
@@ -389,7 +390,7 @@ EXPORT void slackwater_lend_worker(int64_t size) {
 }
 
 static void begin(void) {
-    credit = issued = arriving = copying = held_for_forks = for_worker = cached = least_held = 0;
+    credit = issued = arriving = copying = trimming = held_for_forks = for_worker = cached = least_held = 0;
     inherited = written_off = lent = replaced = doubt = faults = surveyed_faults = 0;
     measure(0);
     pending = surge = 0;

@@ -138,6 +138,7 @@ static void halt(struct tree *tree, int number) {
 static void resume(struct tree *tree) {
     struct relatives *halted = tree->halted.count ? &tree->halted : &tree->family.living;
     if (!tree->halted.count) list_family(tree->page->root, &tree->family); /* an earlier guard's */
+    tree->page->resumed++;
     for (int at = halted->count; at--;) kill(halted->all[at].pid, SIGCONT);
     tree->halted.count = 0;
     tree->page->stopped = 0;

@@ -20,7 +20,17 @@
 
 cell losses;
 
-int is_in_heap(void *block) { return is_root && block && block < sbrk(0); }
+static char *heap_start;
+
+/* Maps can lie on either side of the heap. They are below it if the stack has no limit. */
+__attribute__((constructor(102))) static void find_heap(void) {
+#pragma GCC diagnostic ignored "-Wdeprecated-declarations" /* mallinfo2 needs glibc 2.33 */
+    heap_start = (char *)sbrk(0) - mallinfo().arena;
+}
+
+int lies_in_heap(void *block) { return (char *)block >= heap_start && block < __curbrk; }
+
+int is_in_heap(void *block) { return is_root && lies_in_heap(block); }
 
 /* Stretches of the heap that this thread has found to have all their pages, and when. A loop's
  * temporary arrays come back to the same places, and a look costs a tenth of filling one. */
@@ -105,11 +115,12 @@ EXPORT void free(void *block) {
 EXPORT int malloc_trim(size_t pad) {
     if (is_root) page->free_heap = 0;
     losses++;
-    trimmed = 1;
+    trimming++; /* other threads may measure many times meanwhile */
     int released = NEXT(malloc_trim)(pad);
     leave_trace();
     losses++;
     trimmed = 1;
+    trimming--;
     return released;
 }
 

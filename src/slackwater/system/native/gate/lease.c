@@ -46,7 +46,9 @@ static void await_renewal(void) {
 
 /* Safe in a signal handler. */
 void obey_lease(int unused) {
-    if (has_libc() && page && page->fenced) await_renewal();
+    if (!has_libc()) return;
+    handled++;
+    if (page && page->fenced) await_renewal();
 }
 
 static void set(struct alarm *alarm) {

@@ -37,7 +37,7 @@ struct map { char *start, *end; int protection; enum kind kind; };
 typedef void visitor(struct map map);
 
 int is_paging;
-static int file = -1, pagemap, error, frozen[MOST_FROZEN], frozen_count, zone_count;
+static int file = -1, pagemap, error, frozen[MOST_FROZEN], frozen_count, inherited_count, zone_count;
 static int64_t inode, zones[MOST_ZONES], granule;
 static cell forking;
 
@@ -53,8 +53,8 @@ static struct map parse(char *line, int is_ours) {
     return map;
 }
 
-/* Visits what is mapped between two addresses. */
-static void each_map(char *from, char *to, visitor *visit) {
+/* Visits what is mapped between two addresses. False if it could not, as at the limit of open files. */
+static int visit_maps(char *from, char *to, visitor *visit) {
     char text[1024], line[96];
     int maps = syscall(SYS_openat, AT_FDCWD, "/proc/self/maps", O_RDONLY | O_CLOEXEC);
     long size = 0, length = 0, matched = 0;
@@ -69,9 +69,12 @@ static void each_map(char *from, char *to, visitor *visit) {
             from = MAX(map.start, map.end);
             if (map.start < map.end) visit(map);
         }
-    check(size);
+    int failure = size >= 0 ? 0 : maps < 0 ? EMFILE : errno;
     syscall(SYS_close, maps);
+    return failure ? errno = failure, 0 : 1;
 }
+
+static void each_map(char *from, char *to, visitor *visit) { check(visit_maps(from, to, visit) - 1); }
 
 static void every_map(visitor *visit) { each_map(NULL, (char *)INTPTR_MAX, visit); }
 
@@ -183,6 +186,15 @@ static struct stat open_file(void) {
     return status;
 }
 
+/* Frozen files that a relative has too are counted by the process that froze them. */
+static int64_t size_on_disk(void) {
+    struct stat status;
+    int64_t blocks = file < 0 ? 0 : open_file().st_blocks;
+    for (int i = inherited_count; i < frozen_count; i++)
+        if (!syscall(SYS_fstat, frozen[i], &status)) blocks += status.st_blocks;
+    return 512 * blocks;
+}
+
 /* sync_file_range does nothing on an overlay, so only a map can say which part to wait for. */
 static void write_back(int64_t offset) {
     long view = spared < 0 ? -1 : syscall(SYS_mmap, 0L, ZONE, PROT_NONE, MAP_SHARED, file, offset);
@@ -192,8 +204,11 @@ static void write_back(int64_t offset) {
 
 static void drop_pages(void) {
     unspared_maps(unmap_pages);
-    for (int64_t i = 0; i < zone_count; i++)
-        if (zones[i] != spared) write_back(i * ZONE), posix_fadvise(file, i * ZONE, ZONE, POSIX_FADV_DONTNEED);
+    for (int64_t i = 0; i < zone_count; i++) {
+        if (zones[i] == spared) continue;
+        write_back(i * ZONE);
+        if (!error) posix_fadvise(file, i * ZONE, ZONE, POSIX_FADV_DONTNEED); /* or the disk has older bytes */
+    }
     drop_frozen();
 }
 
@@ -289,7 +304,7 @@ static void move_all(void) {
     drop_pages();
     syscall(SYS_close, pagemap);
     if (frozen_count == MOST_FROZEN)
-        while (frozen_count) syscall(SYS_close, frozen[--frozen_count]);
+        for (inherited_count = 0; frozen_count;) syscall(SYS_close, frozen[--frozen_count]);
     counted = 0;
     if (spared >= 0) each_map((char *)(spared * ZONE), (char *)((spared + 1) * ZONE), count_pages);
     reported = counted, spared = -1;
@@ -298,6 +313,7 @@ static void move_all(void) {
 /* Unless a count finds less than `least` of our files in memory. Up to `kept` may stay there.
  * Is called with the gate's lock. Returns whether it has. */
 int page_out(struct member *me, int64_t least, int64_t kept) {
+    if (error) page->paging_error = error;
     if (error || forking) return 0;
     int moves = 0;
     is_paging = 1;
@@ -312,7 +328,7 @@ int page_out(struct member *me, int64_t least, int64_t kept) {
         moves = page->window && (counted >= least || granule != page->granule);
         if (moves) spared = zone_to_spare(frozen_count ? 0 : kept), granule = page->granule, move_all();
         then = traffic_of(me, INT64_MAX);
-        if (file >= 0) me->on_disk = 512 * open_file().st_blocks;
+        me->on_disk = size_on_disk();
     }
     go_on(me);
     return moves && !error;
@@ -380,23 +396,28 @@ void freeze_for_fork(struct member *me) {
 void end_fork(int in_child) {
     forking = in_child ? 0 : forking - 1;
     if (in_child) then = (struct traffic){.mapped = INT64_MAX}, counted = reported = worked = 0;
+    if (in_child) inherited_count = frozen_count;
 }
 
-static void make_anonymous(struct map map) {
-    int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED;
-    if (map.kind >= SHARED) syscall(SYS_mmap, map.start, map.end - map.start, map.protection, flags, -1, 0L);
-}
-
-/* Pages that are given up must read as zeros, which those of a file would not. */
-void forget_paged(char *start, size_t size) {
-    each_map(start, start + size + -size % getpagesize(), make_anonymous);
-}
-
-static PER_THREAD int kinds;
+static PER_THREAD int kinds; /* a bit for each that a visit has met */
 
 static void note_kind(struct map map) { kinds |= 1 << map.kind; }
 
-static int kinds_in(char *start, size_t size) { return kinds = 0, each_map(start, start + size, note_kind), kinds; }
+static void make_anonymous(struct map map) {
+    int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED;
+    if (map.kind >= SHARED && syscall(SYS_mmap, map.start, map.end - map.start, map.protection, flags, -1, 0L) == -1)
+        note_kind(map);
+}
+
+/* Pages that are given up must read as zeros, which those of a file would not. False if some still don't. */
+int forget_paged(char *start, size_t size) {
+    return kinds = 0, visit_maps(start, start + size + -size % getpagesize(), make_anonymous) && !kinds;
+}
+
+/* What can't be looked at is taken to be paged. */
+static int kinds_in(char *start, size_t size) {
+    return kinds = 0, visit_maps(start, start + size, note_kind) ? kinds : 1 << SHARED;
+}
 
 int is_paged(char *start, size_t size) { return kinds_in(start, size) >= 1 << SHARED; }
 int is_pageable(char *start, size_t size) { return kinds_in(start, size) >= 1 << ANONYMOUS; }

@@ -88,10 +88,3 @@ EXPORT int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
     if (outcome == 0) vet_connected(socket);
     return outcome;
 }
-
-/* A datagram needs no connection. */
-EXPORT ssize_t sendto(int socket, const void *data, size_t length, int flags, __CONST_SOCKADDR_ARG address,
-                      socklen_t size) {
-    slackwater_connections += size > 0;
-    return NEXT(sendto)(socket, data, length, flags, address, size);
-}

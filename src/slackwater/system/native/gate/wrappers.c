@@ -11,16 +11,16 @@
 #include <sched.h>
 #include <signal.h>
 #include <stdarg.h>
-#include <stdio_ext.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
-#include <sys/sendfile.h>
 #include <sys/stat.h>
 
 #define BATCH (64 << 10)       /* of credit, that a thread takes at once */
 #define MOST_COPIED (32 * MIB) /* realloc remaps a larger block, unless it is in the heap */
 #define LEAST_RESERVE (8 * MIB) /* a smaller map is paid for as it is made */
+#define POPULATE_READ 22 /* advice of Linux 5.14, which older headers lack */
+#define POPULATE_WRITE 23
 #define HUGE_FILL_A_TICK (32 * MIB) /* by one thread, in huge pages */
 
 static PER_THREAD size_t batch;
@@ -102,7 +102,7 @@ static void *copy_block(void *block, size_t old, size_t size) {
 
 static void *move(void *block, size_t size) {
     void *end = __curbrk;
-    size_t old = size && block >= end ? malloc_usable_size(block) : 0;
+    size_t old = size && !lies_in_heap(block) ? malloc_usable_size(block) : 0;
     int may_be_map = old && ((uintptr_t)block + old) % 4096 == 0;
     if (may_be_map) return UNLESS_PAGING(NEXT(realloc)(block, size), copy_block(block, old, size));
     block = NEXT(realloc)(block, size);
@@ -142,7 +142,7 @@ EXPORT void *realloc(void *block, size_t size) {
     ALLOCATE(growth, resize(block, size), NULL, outcome ? (char *)outcome + old : NULL);
 }
 
-static int is_in_memory(int file) {
+int is_in_memory(int file) {
     struct stat status;
     if (!page || syscall(SYS_fstat, file, &status) || !S_ISREG(status.st_mode)) return 0;
     if (!is_memory_device(page, status.st_dev)) return 0;
@@ -163,11 +163,12 @@ EXPORT int madvise(void *at, size_t size, int advice) {
     int is_paid_for = (char *)at >= latest.start && (char *)at < latest.start + latest.size;
     if (advice == MADV_HUGEPAGE && !is_paid_for && !has_slack_for_huge_pages()) return 0;
     /* What a fault brings back of paged memory is for paging.c to say. */
-    int is_hint = advice <= MADV_WILLNEED || advice == MADV_HUGEPAGE || advice == MADV_NOHUGEPAGE;
+    int is_hint = advice <= MADV_WILLNEED || advice == MADV_HUGEPAGE || advice == MADV_NOHUGEPAGE ||
+                  advice == POPULATE_READ || advice == POPULATE_WRITE;
     if (is_paging && is_hint && is_paged(at, size)) return 0;
     if (is_paging && advice == MADV_FREE) advice = MADV_DONTNEED;
     int error = syscall(SYS_madvise, at, size, advice);
-    if (is_paging && advice == MADV_DONTNEED) forget_paged(at, size);
+    if (is_paging && advice == MADV_DONTNEED && !forget_paged(at, size)) error = -1;
     if (advice != MADV_HUGEPAGE && is_in_heap(at)) losses++;
     return error;
 }
@@ -192,96 +193,11 @@ EXPORT void *mmap(void *at, size_t size, int protection, int flags, int file, of
 }
 EXPORT extern __typeof__(mmap) mmap64 __attribute__((alias("mmap")));
 
-/* Neither a tick nor the guard can hold up a system call, so these are made in pieces. */
-#define IN_PIECES(piece, is_needed, call) \
-    size_t done = 0, part = size; \
-    if (size <= piece || !(is_needed)) return call; \
-    ssize_t more; \
-    do part = MIN(size - done, piece), more = call; \
-    while (more > 0 && (done += more) < size && (size_t)more == part); \
-    return done ? (ssize_t)done : more
+/* A lock would read all of it back in one call. */
+#define UNLESS_PAGED(is_too, call) return is_paging && (is_too) ? (errno = ENOMEM, -1) : call
 
-EXPORT ssize_t read(int file, void *data, size_t size) {
-    touch_for_read(file, data, size, -1);
-    IN_PIECES(8 * MIB, 1, NEXT(read)(file, data + done, part));
+EXPORT int mlock(const void *at, size_t size) { UNLESS_PAGED(is_paged((char *)at, size), NEXT(mlock)(at, size)); }
+EXPORT int mlock2(const void *at, size_t size, unsigned flags) {
+    UNLESS_PAGED(is_paged((char *)at, size), NEXT(mlock2)(at, size, flags));
 }
-EXPORT ssize_t pread(int file, void *data, size_t size, off_t at) {
-    touch_for_read(file, data, size, at);
-    IN_PIECES(8 * MIB, 1, NEXT(pread)(file, data + done, part, at + done));
-}
-static ssize_t get(void *data, size_t size, FILE *stream) {
-    IN_PIECES(8 * MIB, 1, NEXT(fread)(data + done, 1, part, stream));
-}
-EXPORT size_t fread(void *data, size_t each, size_t count, FILE *stream) {
-    return each ? get(data, each * count, stream) / each : 0;
-}
-EXPORT ssize_t write(int file, const void *data, size_t size) {
-    if (fence_bytes(file, data, size, -1)) return size;
-    note_writing(file);
-    IN_PIECES(MIB, is_paging || is_in_memory(file), NEXT(write)(file, data + done, part));
-}
-static ssize_t noting_error(ssize_t written) {
-    if (written < 0 && errno != EINTR && page) page->write_error = errno;
-    return written;
-}
-EXPORT ssize_t pwrite(int file, const void *data, size_t size, off_t at) {
-    if (fence_bytes(file, data, size, at)) return size;
-    IN_PIECES(MIB, is_paging || is_in_memory(file), noting_error(NEXT(pwrite)(file, data + done, part, at + done)));
-}
-
-int is_long(const struct iovec *pieces, int count) {
-    size_t size = 0;
-    while (count > 0 && count <= UIO_MAXIOV) size += pieces[--count].iov_len;
-    return size > 8 * MIB;
-}
-
-/* In place of a long call on many pieces. `at` is -1 for the file's own position. */
-ssize_t one_by_one(int file, const struct iovec *pieces, int count, off_t at, int writes) {
-    ssize_t done = 0;
-    for (const struct iovec *each = pieces; each < pieces + count; each++) {
-        void *data = each->iov_base;
-        size_t size = each->iov_len;
-        ssize_t more = writes ? at < 0 ? write(file, data, size) : pwrite(file, data, size, at + done)
-                              : at < 0 ? read(file, data, size) : pread(file, data, size, at + done);
-        if ((size_t)more != size) return more < 0 ? done ?: more : done + more;
-        done += more;
-    }
-    return done;
-}
-EXPORT ssize_t readv(int file, const struct iovec *pieces, int count) {
-    return is_long(pieces, count) ? one_by_one(file, pieces, count, -1, 0) : NEXT(readv)(file, pieces, count);
-}
-EXPORT ssize_t preadv(int file, const struct iovec *pieces, int count, off_t at) {
-    return is_long(pieces, count) ? one_by_one(file, pieces, count, at, 0) : NEXT(preadv)(file, pieces, count, at);
-}
-EXPORT ssize_t preadv2(int file, const struct iovec *pieces, int count, off_t at, int flags) {
-    if (!flags && is_long(pieces, count)) return one_by_one(file, pieces, count, at, 0);
-    return NEXT(preadv2)(file, pieces, count, at, flags);
-}
-
-static ssize_t put(const void *data, size_t size, FILE *stream) {
-    IN_PIECES(MIB, is_paging || is_in_memory(fileno(stream)), NEXT(fwrite)(data + done, 1, part, stream));
-}
-EXPORT size_t fwrite(const void *data, size_t each, size_t count, FILE *stream) {
-    if (is_second_run() && !__fpending(stream)) fence(fileno(stream), WRITE, ftello(stream));
-    return each ? put(data, each * count, stream) / each : 0;
-}
-EXPORT ssize_t sendfile(int file, int source, off_t *at, size_t size) {
-    fence(file, WRITE, -1);
-    return NEXT(sendfile)(file, source, at, size > MIB && is_in_memory(file) ? MIB : size);
-}
-EXPORT int posix_fallocate(int file, off_t at, off_t size) {
-    int error = 0;
-    fence(file, WRITE, at);
-    if (size > MIB && is_in_memory(file))
-        for (; !error && size > MIB; at += MIB, size -= MIB)
-            error = NEXT(posix_fallocate)(file, at, MIB);
-    return error ? error : NEXT(posix_fallocate)(file, at, size);
-}
-EXPORT extern __typeof__(sendfile) sendfile64 __attribute__((alias("sendfile")));
-EXPORT extern __typeof__(preadv) preadv64 __attribute__((alias("preadv")));
-EXPORT extern __typeof__(preadv2) preadv64v2 __attribute__((alias("preadv2")));
-EXPORT extern __typeof__(pread) pread64 __attribute__((alias("pread")));
-EXPORT extern __typeof__(pwrite) pwrite64 __attribute__((alias("pwrite")));
-EXPORT extern __typeof__(posix_fallocate) posix_fallocate64
-    __attribute__((alias("posix_fallocate")));
+EXPORT int mlockall(int flags) { UNLESS_PAGED(1, NEXT(mlockall)(flags)); }

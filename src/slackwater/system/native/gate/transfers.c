@@ -1,0 +1,216 @@
+/* libc's reads and writes, which keep the kernel's contract.
+ *
+ * Neither a tick nor the guard can hold up a system call, so a long one is made in pieces, unless
+ * anyone could tell. A signal ends a call that has moved some bytes, whatever its flags, so one that
+ * a signal of ours has cut short goes on. See journal/whole-transfers.md.
+ */
+#undef _FORTIFY_SOURCE /* which would define some of these inline */
+#include "fence.h"
+
+#include <errno.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdio_ext.h>
+#include <sys/sendfile.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#define READ_PIECE (8 * MIB)
+#define WRITE_PIECE MIB
+#define WHOLE SIZE_MAX /* as the size of a piece */
+
+PER_THREAD volatile int64_t handled;
+
+static int64_t interruptions(void) { return handled + (page ? page->resumed : 0); }
+
+/* `call` moves `part` bytes after the first `done`. `is_owed` says whether it should have moved all. */
+#define TRANSFER(piece, is_owed, call) ({ \
+    size_t most = piece, done = 0, part; \
+    ssize_t more; \
+    int64_t before; \
+    do before = interruptions(), part = MIN(size - done, most), more = call; \
+    while (more > 0 && (done += more) < size && ((size_t)more == part || (interruptions() != before && (is_owed)))); \
+    done ? (ssize_t)done : more; })
+
+static int is_regular(int file) {
+    struct stat status;
+    return !syscall(SYS_fstat, file, &status) && S_ISREG(status.st_mode);
+}
+
+/* Whether all that it has is there already, so that a second read never waits for a writer.
+ * The devices are /dev/zero, /dev/random and /dev/urandom. */
+static int is_stored(int file) {
+    struct stat status;
+    if (syscall(SYS_fstat, file, &status)) return 0;
+    dev_t device = S_ISCHR(status.st_mode) ? status.st_rdev : 0;
+    return S_ISREG(status.st_mode) || S_ISBLK(status.st_mode) || device == makedev(1, 5) ||
+           device == makedev(1, 8) || device == makedev(1, 9);
+}
+
+static size_t size_of(const struct iovec *pieces, int count) {
+    size_t size = 0;
+    while (count > 0 && count <= UIO_MAXIOV) size += pieces[--count].iov_len;
+    return size;
+}
+
+/* What is left of the piece that has this byte of them all. */
+static struct iovec piece_at(const struct iovec *pieces, size_t at, size_t most) {
+    for (; at >= pieces->iov_len; pieces++) at -= pieces->iov_len;
+    return (struct iovec){(char *)pieces->iov_base + at, MIN(pieces->iov_len - at, most)};
+}
+
+/* The same for a call on the `number` pieces at `some`. It is given all of them if it is to be whole. */
+#define TRANSFER_PIECES(piece, is_owed, call) ({ \
+    struct iovec one; \
+    const struct iovec *some; \
+    int number; \
+    TRANSFER(piece, is_owed, \
+             (!done && part == size ? (some = pieces, number = count) \
+                                    : (one = piece_at(pieces, done, part), part = one.iov_len, some = &one, number = 1), \
+              call)); })
+
+#define AFTER(at) (at == -1 ? at : at + (off_t)done) /* -1 is the file's own position */
+
+EXPORT ssize_t read(int file, void *data, size_t size) {
+    if (size > READ_PIECE && !is_stored(file)) size = READ_PIECE;
+    touch_for_read(file, data, size, -1);
+    return TRANSFER(READ_PIECE, is_stored(file), NEXT(read)(file, data + done, part));
+}
+EXPORT ssize_t pread(int file, void *data, size_t size, off_t at) {
+    touch_for_read(file, data, size, at);
+    return TRANSFER(READ_PIECE, 1, NEXT(pread)(file, data + done, part, at + done));
+}
+EXPORT ssize_t preadv2(int file, const struct iovec *pieces, int count, off_t at, int flags) {
+    size_t size = size_of(pieces, count);
+    int is_long = size > READ_PIECE && is_stored(file);
+    return TRANSFER_PIECES(is_long ? READ_PIECE : WHOLE, is_stored(file),
+                           (is_long ? touch_for_read(file, some->iov_base, part, AFTER(at)) : (void)0,
+                            NEXT(preadv2)(file, some, number, AFTER(at), flags)));
+}
+EXPORT ssize_t preadv(int file, const struct iovec *pieces, int count, off_t at) {
+    return at < 0 ? errno = EINVAL, -1 : preadv2(file, pieces, count, at, 0);
+}
+EXPORT ssize_t readv(int file, const struct iovec *pieces, int count) { return preadv2(file, pieces, count, -1, 0); }
+
+EXPORT size_t fread(void *data, size_t each, size_t count, FILE *stream) {
+    size_t size = each * count;
+    return each ? TRANSFER(READ_PIECE, 0, NEXT(fread)(data + done, 1, part, stream)) / each : 0;
+}
+
+/* A write to a file, and how it is made. */
+struct writing { size_t piece; int is_split_append; off_t end; };
+
+/* The kernel keeps an append whole, so room is made for all of it. Half of a window can be had. */
+static struct writing plan_write(int file, size_t size, int flags) {
+    if (size <= WRITE_PIECE || !page || !(is_paging || is_in_memory(file))) return (struct writing){WHOLE};
+    int appends = (flags & RWF_APPEND || syscall(SYS_fcntl, file, F_GETFL) & O_APPEND) && is_regular(file);
+    if (!appends || (page->window && (int64_t)size > page->window / 2)) return (struct writing){WRITE_PIECE, appends};
+    settle(0, size);
+    return (struct writing){WHOLE};
+}
+
+/* Follows each piece. If another's bytes have come between two pieces of an append, the task fails. */
+static ssize_t note_written(int file, struct writing *plan, ssize_t size) {
+    struct stat status;
+    if (!plan->is_split_append || size <= 0 || syscall(SYS_fstat, file, &status)) return size;
+    if (plan->end && status.st_size != plan->end + size) {
+        page->paging_error = errno = EMSGSIZE;
+        return -1;
+    }
+    plan->end = status.st_size;
+    return size;
+}
+
+static ssize_t noting_error(ssize_t written) {
+    if (written < 0 && errno != EINTR && page) page->write_error = errno;
+    return written;
+}
+
+EXPORT ssize_t write(int file, const void *data, size_t size) {
+    if (fence_bytes(file, data, size, -1)) return size;
+    note_writing(file);
+    struct writing plan = plan_write(file, size, 0);
+    return TRANSFER(plan.piece, 1, note_written(file, &plan, NEXT(write)(file, data + done, part)));
+}
+EXPORT ssize_t pwrite(int file, const void *data, size_t size, off_t at) {
+    if (fence_bytes(file, data, size, at)) return size;
+    struct writing plan = plan_write(file, size, 0);
+    return TRANSFER(plan.piece, 1, noting_error(note_written(file, &plan, NEXT(pwrite)(file, data + done, part, at + done))));
+}
+EXPORT ssize_t pwritev2(int file, const struct iovec *pieces, int count, off_t at, int flags) {
+    fence(file, WRITE, at);
+    if (at == -1) note_writing(file);
+    size_t size = size_of(pieces, count);
+    struct writing plan = plan_write(file, size, flags);
+    return TRANSFER_PIECES(plan.piece, 1, note_written(file, &plan, NEXT(pwritev2)(file, some, number, AFTER(at), flags)));
+}
+EXPORT ssize_t pwritev(int file, const struct iovec *pieces, int count, off_t at) {
+    return at < 0 ? errno = EINVAL, -1 : pwritev2(file, pieces, count, at, 0);
+}
+EXPORT ssize_t writev(int file, const struct iovec *pieces, int count) { return pwritev2(file, pieces, count, -1, 0); }
+
+/* libc goes on after a short write by itself. It keeps an append whole only on an unbuffered stream. */
+EXPORT size_t fwrite(const void *data, size_t each, size_t count, FILE *stream) {
+    if (is_second_run() && !__fpending(stream)) fence(fileno(stream), WRITE, ftello(stream));
+    size_t size = each * count, piece = size > WRITE_PIECE ? plan_write(fileno(stream), size, 0).piece : WHOLE;
+    return each ? TRANSFER(piece, 0, NEXT(fwrite)(data + done, 1, part, stream)) / each : 0;
+}
+
+EXPORT ssize_t sendfile(int file, int source, off_t *at, size_t size) {
+    fence(file, WRITE, -1);
+    return TRANSFER(size > WRITE_PIECE && is_in_memory(file) ? WRITE_PIECE : WHOLE, 1, NEXT(sendfile)(file, source, at, part));
+}
+EXPORT int posix_fallocate(int file, off_t at, off_t size) {
+    int error = 0;
+    fence(file, WRITE, at);
+    if (size > WRITE_PIECE && is_in_memory(file))
+        for (; !error && size > WRITE_PIECE; at += WRITE_PIECE, size -= WRITE_PIECE)
+            error = NEXT(posix_fallocate)(file, at, WRITE_PIECE);
+    return error ? error : NEXT(posix_fallocate)(file, at, size);
+}
+
+/* A datagram needs no connection, and is never sent in part. */
+EXPORT ssize_t sendto(int socket, const void *data, size_t size, int flags, __CONST_SOCKADDR_ARG address,
+                      socklen_t length) {
+    slackwater_connections += length > 0;
+    return TRANSFER(WHOLE, 1, done ? NEXT(send)(socket, data + done, part, flags & ~MSG_FASTOPEN)
+                                   : NEXT(sendto)(socket, data, part, flags, address, length));
+}
+EXPORT ssize_t send(int socket, const void *data, size_t size, int flags) {
+    return TRANSFER(WHOLE, 1, NEXT(send)(socket, data + done, part, flags));
+}
+EXPORT ssize_t sendmsg(int socket, const struct msghdr *message, int flags) {
+    const struct iovec *pieces = message->msg_iov;
+    size_t count = message->msg_iovlen, size = size_of(pieces, count);
+    return TRANSFER_PIECES(WHOLE, 1, done && number ? NEXT(send)(socket, some->iov_base, part, flags & ~MSG_FASTOPEN)
+                                                    : NEXT(sendmsg)(socket, message, flags));
+}
+
+static int waits_for_all(int socket, int flags) {
+    int type = 0;
+    if ((flags & (MSG_WAITALL | MSG_PEEK)) == MSG_WAITALL)
+        getsockopt(socket, SOL_SOCKET, SO_TYPE, &type, &(socklen_t){sizeof type});
+    return type == SOCK_STREAM;
+}
+
+EXPORT ssize_t recvfrom(int socket, void *data, size_t size, int flags, __SOCKADDR_ARG address, socklen_t *length) {
+    return TRANSFER(WHOLE, waits_for_all(socket, flags), done ? NEXT(recv)(socket, data + done, part, flags)
+                                                              : NEXT(recvfrom)(socket, data, part, flags, address, length));
+}
+EXPORT ssize_t recv(int socket, void *data, size_t size, int flags) {
+    return TRANSFER(WHOLE, waits_for_all(socket, flags), NEXT(recv)(socket, data + done, part, flags));
+}
+
+/* Descriptors that come with the bytes end a read anyway, so one that has room for those is left alone. */
+EXPORT ssize_t recvmsg(int socket, struct msghdr *message, int flags) {
+    if (!(flags & MSG_WAITALL) || message->msg_controllen) return NEXT(recvmsg)(socket, message, flags);
+    const struct iovec *pieces = message->msg_iov;
+    size_t count = message->msg_iovlen, size = size_of(pieces, count);
+    return TRANSFER_PIECES(WHOLE, waits_for_all(socket, flags),
+                           done && number ? NEXT(recv)(socket, some->iov_base, part, flags) : NEXT(recvmsg)(socket, message, flags));
+}
+
+WITH_64(pread); WITH_64(preadv); WITH_64(pwrite); WITH_64(pwritev); WITH_64(sendfile); WITH_64(posix_fallocate);
+EXPORT extern __typeof__(preadv2) preadv64v2 __attribute__((alias("preadv2")));
+EXPORT extern __typeof__(pwritev2) pwritev64v2 __attribute__((alias("pwritev2")));
