@@ -176,6 +176,21 @@ def test_an_unreachable_last_copy_is_kept_while_another_is_made():
     assert rig.collect(model).values[0].source == "b:1"
 
 
+@pytest.mark.parametrize("whose", ["its own", "a released input's"])
+def test_an_unreachable_copy_is_awaited_before_a_side_effect_is_repeated(whose):
+    rig = Rig("a")
+    result = billed = rig.submit()
+    rig.finish(billed, had_effect=True, sent=True)
+    if whose != "its own":
+        result = rig.made(billed)
+        rig.release(billed)
+    rig.join("b")
+    fail_to_read(rig, result, rig.cluster.settings.holder_timeout - 10)
+    assert result.ready and not rig.cluster.workers["b"].assigned
+    fail_to_read(rig, result, 20)
+    assert billed.task.worker.name == "b"
+
+
 def test_an_unreachable_original_stands_if_it_can_not_be_made_again(second_run):
     rig, model = model_on_a()
     fail_to_read(rig, model, FAILED_RELAY_SECONDS)

@@ -169,3 +169,16 @@ def test_no_task_is_left_to_the_avoided_worker_that_has_its_table():
     rig.cluster.mark_hot(table)
     spurned_by(rig, rig.session)
     assert state(rig.submit(table)) == "running"
+
+
+def test_a_task_does_not_follow_a_machine_that_keeps_crashing():
+    rig = Rig("sound")
+    rig.submit(on="sound")
+    rig.join("sick")
+    result = rig.submit()
+    assert result.task.worker.name == "sick"
+    for _ in range(2):
+        rig.kills["sick"] += 1
+        rig.join("sick")
+        rig.pass_time(10)
+    assert result.task.worker.name == "sound"

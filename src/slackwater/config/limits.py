@@ -6,7 +6,7 @@ KIB = 1 << 10
 MIB = 1 << 20
 GIB = 1 << 30
 
-PROTOCOL_VERSION = 7
+PROTOCOL_VERSION = 8
 PAGE = mmap.PAGESIZE
 MOST_GRACE = 7 * 86_400.0  # seconds for which a client may ask that its work outlast it
 HUGE_PAGE = PAGE * (PAGE // 8)  # what one page of page table maps: 2 MiB with 4 KiB pages

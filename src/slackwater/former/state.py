@@ -42,6 +42,8 @@ def upgraded(
     version: int, load: Callable[[], Iterable[Stored]], read: Callable[[int], bytes]
 ) -> Iterator[Stored]:
     """`load` gives the folder's rows in order, as often as it is called, and `read` a literal."""
+    if version >= 7:  # later formats only add kinds of row, and fields at their ends
+        return iter(load())
     return _from_5(load()) if version >= 5 else _before_5(version, load, read)
 
 

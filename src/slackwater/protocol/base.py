@@ -15,6 +15,7 @@ import msgspec
 COUNTER_BITS = 32
 SESSION_BITS = 31
 KEY_MASK = (1 << 63) - 1
+BRIEF_LENGTH_BYTES = 4  # at the end of a packed exception: see serialization.exceptions
 TASK_TICKET = 1 << 63  # plus a session's number, is the ticket of the clients in its tasks
 
 
@@ -89,6 +90,16 @@ class Failure(Record):
     exception: bytes = b""  # pickled, with its traceback; only clients open it
     task: str = ""  # the name of the task that failed first
     traceback: str = ""  # as text, for the dashboard
+
+    @property
+    def size(self) -> int:
+        return len(self.text) + len(self.exception) + len(self.task) + len(self.traceback)
+
+    def shortened(self) -> Failure:
+        """With its exception's large attributes shortened."""
+        length = self.exception[-BRIEF_LENGTH_BYTES:]
+        brief = self.exception[: int.from_bytes(length, "little")]
+        return msgspec.structs.replace(self, exception=brief + length)
 
 
 class Output(Message):

@@ -3,7 +3,16 @@
 from __future__ import annotations
 
 # By protocol; add one as it changes.
-_RELEASES = {1: "0.1", 2: "0.2", 3: "0.3", 4: "0.4", 5: "0.5 preview", 6: "0.5", 7: "0.6"}
+_RELEASES = {
+    1: "0.1",
+    2: "0.2",
+    3: "0.3",
+    4: "0.4",
+    5: "0.5 preview",
+    6: "0.5",
+    7: "0.6 preview",
+    8: "0.6",
+}
 
 
 def release_of(protocol: int) -> str:

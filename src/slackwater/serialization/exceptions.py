@@ -16,7 +16,7 @@ from types import TracebackType
 from typing import Any
 
 from slackwater.config.limits import KIB, MIB
-from slackwater.protocol.base import sendable
+from slackwater.protocol.base import BRIEF_LENGTH_BYTES, sendable
 from slackwater.serialization import class_data
 from slackwater.serialization.canonical import Call
 from slackwater.serialization.fields import fields_of, restore
@@ -27,7 +27,6 @@ BRIEF_BYTES = 32 * KIB  # for each exception in a chain
 BRIEF_ATTRIBUTE_BYTES = KIB  # a larger attribute of a larger exception is shortened
 MAX_EXCEPTION_BYTES = 8 * MIB  # for a whole chain, compressed: it passes through the scheduler
 MAX_UNCOMPRESSED_BYTES = 64 * MIB
-LENGTH_BYTES = 4
 MAX_CHAIN = 8
 MAX_FRAMES = 100
 MAX_MESSAGE_CHARS = 4000
@@ -67,12 +66,7 @@ def pack_exception(error: BaseException) -> bytes:
         links.append((packed, describe_exception(link), frames, caused, link.__suppress_context__))
     brief = pickle.dumps(links, 5)
     rest = pickle.dumps(wholes, 5) if wholes else b""
-    return brief + rest + len(brief).to_bytes(LENGTH_BYTES, "little")
-
-
-def shorten_exception(data: bytes) -> bytes:
-    """A packed exception with its large attributes shortened."""
-    return data[: int.from_bytes(data[-LENGTH_BYTES:], "little")] + data[-LENGTH_BYTES:]
+    return brief + rest + len(brief).to_bytes(BRIEF_LENGTH_BYTES, "little")
 
 
 def unpack_exception(data: bytes, text: str) -> BaseException:
@@ -81,7 +75,7 @@ def unpack_exception(data: bytes, text: str) -> BaseException:
     with contextlib.suppress(Exception):
         file = io.BytesIO(data)
         links = pickle.load(file)
-        wholes = pickle.load(file) if len(data) - file.tell() > LENGTH_BYTES else {}
+        wholes = pickle.load(file) if len(data) - file.tell() > BRIEF_LENGTH_BYTES else {}
         for place in reversed(range(len(links))):
             packed, description, frames, caused, suppress = links[place]
             error = _unpack_alone(zlib.decompress(wholes[place])) if place in wholes else None

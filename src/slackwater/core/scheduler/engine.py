@@ -96,7 +96,7 @@ class Engine:
         checkpoints = manager.checkpoints
         checkpoints.unneeded = states.unneeded.append
         self.leases = states.strays.leases
-        self.failures = failures = Failures(cluster, facts, states)
+        self.failures = failures = Failures(cluster, facts, states, self.quota)
         forgetting = Forgetting(cluster, states)
         self._contents = forgetting.contents
         self.lifecycle = lifecycle = Lifecycle(cluster, states, failures, forgetting)
@@ -187,6 +187,7 @@ class Engine:
         )
         self.misfits = Misfits(cluster, members)
         outcomes.failed_on, self.retries.steer = self.misfits.failed, self.misfits.retried
+        members.lost_with = self.misfits.lost
         self.retries.enlist = gangs.add
         claims.erred, claims.saving = outcomes.erred, saving
         self._handlers: dict[type, Callable[[Worker, Any], object]] = {

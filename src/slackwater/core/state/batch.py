@@ -17,6 +17,7 @@ class Batch:
     files: int = 0  # the version of the uploaded files that its tasks run with
     user: User = field(default_factory=lambda: User(""))
     kept: int = 0  # bytes of its tasks' results in the journal
+    failures: int = 0  # and of their failures
     stored_in: int = 0  # the number of the write that has it,
     made_in: int = 0  # and of the one that has its latest checksum, or saves a marked result
     is_new: bool = False  # no earlier scheduler can have had it

@@ -16,6 +16,7 @@ class User:
     weight: float = 1.0  # its share of a contended resource, relative to other users'
     stored: int = 0  # bytes in the state folder
     retained: int = 0  # what it has used of its room for small results: see `Quota.may_keep`
+    failures: int = 0  # what its tasks' failures take: see `Quota.fitted`
     saved: int = 0  # and of that for large ones: see `Quota.may_save`
     state_quota: int = 0  # most bytes in the state folder, if an operator has set it
     kept_quota: int = 0  # most bytes of its results on workers, likewise

@@ -12,9 +12,12 @@ from slackwater.core.scheduler.base.tuning import TIMES_FREE
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Batch
 from slackwater.core.state.users import User
+from slackwater.protocol.base import Failure
 
 RESERVED_BYTES = 8 * MIB  # for the journal's log, and for what it records of accepted work
 LEAST_QUOTA = 256 * KIB  # so that small jobs go on while something else fills the disk
+MOST_WHOLE_FAILURES = 64 * MIB  # of one user's, which the scheduler has in memory too
+BARE_CHARS = 200  # of a failure's text, past its user's quota
 LITERAL = 0  # in a shelf's place, for what a literal's own file costs its user
 
 
@@ -54,8 +57,29 @@ class Quota:
         return 4 * (user.stored + size) <= min(user.state_quota or self.free, self.spare())
 
     def refund_kept(self, batch: Batch) -> None:
-        batch.user.stored -= batch.kept
+        batch.user.stored -= batch.kept + batch.failures
         batch.user.retained -= batch.kept
+        batch.user.failures -= batch.failures
+
+    def fitted(self, user: User, failure: Failure) -> Failure:
+        """As much of a task's failure as its user has room for. It can't be refused."""
+        if not failure.exception:
+            return failure
+        is_few = user.failures + failure.size <= MOST_WHOLE_FAILURES
+        if is_few and self.has_slack(user, failure.size):
+            return failure
+        brief = failure.shortened()
+        if user.stored + brief.size <= self._allowed(user, brief.size):
+            return failure if brief.size == failure.size else brief
+        text = f"{failure.text[:BARE_CHARS]} (no more is kept: {user.name}'s state quota is used)"
+        return Failure(failure.cause, text, task=failure.task)
+
+    def _allowed(self, user: User, size: int) -> int:
+        """What the user may have in all, once `size` more is written."""
+        left = self.spare() - 2 * size
+        if user.state_quota:
+            return user.state_quota if left > 0 else min(user.state_quota, LEAST_QUOTA)
+        return max(TIMES_FREE * left, LEAST_QUOTA)
 
     def literals(self) -> list[int]:
         """The keys of those that have files of their own."""
@@ -74,10 +98,7 @@ class Quota:
         """Why a user can't store `size` bytes beside those just `uploaded`, or "" if it can."""
         if error := self._cluster.history.error:
             return f"the scheduler {error}"
-        left = self.spare() - 2 * size
-        allowed = max(TIMES_FREE * left, LEAST_QUOTA)
-        if user.state_quota:
-            allowed = user.state_quota if left > 0 else min(user.state_quota, LEAST_QUOTA)
+        allowed = self._allowed(user, size)
         if user.stored + size + uploaded <= allowed:
             return ""
         if allowed != user.state_quota:

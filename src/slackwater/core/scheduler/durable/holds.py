@@ -66,7 +66,7 @@ class Holds:
 
     def apply_all(self, rows: Sequence[tuple[int, int, int | Failure | bytes]]) -> None:
         """Each is a fact, a key and a value. Those about forgotten results are passed over."""
-        cluster, kept = self._cluster, Fact.KEPT
+        cluster, kept, failed = self._cluster, Fact.KEPT, Fact.FAILED
         for fact, key, value in rows:
             if (result := cluster.result(key)) is None:
                 continue
@@ -76,6 +76,8 @@ class Holds:
                 facts.apply(cluster, result, fact, value)
                 if fact == kept and is_worth_shelving(cluster, result):
                     result.data = None
+                elif fact == failed and isinstance(value, Failure):
+                    facts.charge_failure(result.task.batch, value)
 
     def session(self, number: int) -> Session:
         """A session's own row is rewritten with each change, so others may mention it first."""

@@ -10,6 +10,7 @@ from operator import attrgetter
 from slackwater.core.scheduler.accounts import note_failure
 from slackwater.core.scheduler.base import chores
 from slackwater.core.scheduler.base.chores import Chore, consume
+from slackwater.core.scheduler.base.quota import Quota
 from slackwater.core.scheduler.base.tuning import RETURN_SECONDS
 from slackwater.core.scheduler.placement.constraints import candidates, tied_to
 from slackwater.core.scheduler.tasks.absences import Absence, Absences
@@ -93,10 +94,11 @@ class Failures:
     report_job: Callable[[Job, Failure], None]  # see Delivery
     timed_out: Callable[[Task, Failure, Absence], None]  # see Retries
 
-    def __init__(self, cluster: Cluster, facts: Facts, states: Transitions) -> None:
+    def __init__(self, cluster: Cluster, facts: Facts, states: Transitions, quota: Quota) -> None:
         self._cluster = cluster
         self._facts = facts
         self._states = states
+        self._quota = quota
         self.spreading: deque[tuple[Iterator[Task], Result, Failure]] = deque()
         self.absences = Absences(cluster)
         self._after_restart = 0.0  # seconds for which any result may still be with an absent worker
@@ -140,6 +142,7 @@ class Failures:
         """Fails a task whatever copies there are."""
         if task.state < FAILED:
             failure.task = failure.task or task.name
+            failure = self._quota.fitted(task.batch.user, failure)
             self._facts.record(task.result, Fact.FAILED, failure)
             self._enter_failed(task, failure)
 

@@ -180,6 +180,18 @@ def _may_have_had_effect(task: Task) -> bool:
     return (task.has_effect or task.is_writer or is_small) and not task.is_repeatable
 
 
+def would_repeat_effect(result: Result) -> bool:
+    """Whether making it again may run a task with a side effect: its own, or a released input's."""
+    tasks, seen = [result.task], {result.task}
+    for task in tasks:  # grows as we go
+        if _may_have_had_effect(task):
+            return True
+        absent = {dep.task for dep in task.deps if not (dep.ready or dep.kept)} - seen
+        tasks += absent
+        seen |= absent
+    return False
+
+
 def _remake(
     cluster: Cluster, lifecycle: Lifecycle, results: list[Result], budget: float, most: int | None
 ) -> bool:

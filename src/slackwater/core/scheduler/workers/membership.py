@@ -22,7 +22,7 @@ from slackwater.core.scheduler.tasks.inventories import Claims
 from slackwater.core.scheduler.tasks.lifecycle import Lifecycle
 from slackwater.core.scheduler.tasks.strays import Strays
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Worker
+from slackwater.core.state.records import Task, Worker
 from slackwater.core.state.stored import DRAINED, Shelf
 from slackwater.protocol import workers as link
 from slackwater.protocol.environments import environment_of
@@ -39,6 +39,8 @@ class Membership:
     Silence is timed on a clock that runs only while the scheduler hears from someone, so its own
     stall, or its own broken cable, evicts no one.
     """
+
+    lost_with: Callable[[Worker, list[Task]], None]  # see Misfits
 
     def __init__(
         self,
@@ -386,7 +388,9 @@ class Membership:
 
     def _write_off(self, worker: Worker, reason: str) -> None:
         """Moves its tasks elsewhere and strikes its copies."""
-        for task in [*worker.assigned.values(), *worker.seceded.values()]:
+        if tasks := [*worker.assigned.values(), *worker.seceded.values()]:
+            self.lost_with(worker, tasks)
+        for task in tasks:
             self._lifecycle.requeue(task)
         self._lifecycle.chores.start(self._lose_copies(worker, reason))
 

@@ -6,6 +6,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 from itertools import islice
 
+from slackwater.core.replicas.tuning import ONE_LOSS_SECONDS
 from slackwater.core.scheduler.base.tuning import MOST_DOUBLINGS, SHUN_SECONDS
 from slackwater.core.scheduler.placement.constraints import avoids, eligible, tied_to
 from slackwater.core.scheduler.placement.rooms import survey_rooms
@@ -53,27 +54,45 @@ class Misfits:
         self._tries: dict[Task, _Tries] = {}
         self._records: dict[tuple[str, str], dict[Worker, _Record]] = {}
         self._verdicts: dict[tuple[Worker, str], tuple[int, float]] = {}  # how many, and until when
+        self._losses: dict[str, tuple[float, float]] = {}  # a machine's first and latest, of tasks
         self._turn = 0
 
     def failed(self, task: Task, worker: Worker, failure: Failure) -> None:
         """It raised or crashed, and may be tried again, by its `retries` or by its user."""
-        if task.in_gang or len(self._cluster.workers) < 2:
+        if task.in_gang or len(self._cluster.workers) < 2 or not self._steer(task, worker):
             return
-        tries = self._tries.get(task) or _Tries()
-        tries.workers.append(worker)
-        if self._cluster.steered.get(task.key) is not tries.steered:  # for want of memory
-            tries.least_cap = worker.memory_limit
-        if not (others := self._elsewhere(task, tries)):
-            return
-        self._tries[task] = tries
-        tries.steered = self._cluster.steered[task.key] = others
-        if len(self._tries) > MOST_FOLLOWED:
-            self._forget(next(iter(self._tries)))
         records = self._records.setdefault(_kind(task), {})
         record = records.setdefault(worker, _Record(task.group))
         record.group, record.at = task.group, self._cluster.now
         record.error = failure.text.partition("\n")[0][:200]
         record.failed += 1
+
+    def lost(self, worker: Worker, tasks: list[Task]) -> None:
+        """Their worker has gone. If its machine has lost tasks before, they start again on others.
+        One that keeps coming back is always the emptiest, and would get them again."""
+        now, losses = self._cluster.now, self._losses
+        first, latest = losses.pop(worker.host, (now, now))
+        first = now if latest < now - REMEMBERED_SECONDS else first
+        losses[worker.host] = first, now
+        if len(losses) > MOST_FOLLOWED:
+            del losses[next(iter(losses))]
+        for task in tasks if first < now - ONE_LOSS_SECONDS else ():
+            if not (task.in_gang or task.is_once):
+                self._steer(task, worker)
+
+    def _steer(self, task: Task, worker: Worker) -> bool:
+        """Away from where it has just ended badly, if it may run anywhere else."""
+        tries = self._tries.get(task) or _Tries()
+        tries.workers.append(worker)
+        if self._cluster.steered.get(task.key) is not tries.steered:  # for want of memory
+            tries.least_cap = worker.memory_limit
+        if not (others := self._elsewhere(task, tries)):
+            return False
+        self._tries[task] = tries
+        tries.steered = self._cluster.steered[task.key] = others
+        if len(self._tries) > MOST_FOLLOWED:
+            self._forget(next(iter(self._tries)))
+        return True
 
     def retried(self, task: Task) -> None:
         """By its user."""
@@ -122,15 +141,15 @@ class Misfits:
         tries.steered = None
 
     def _elsewhere(self, task: Task, tries: _Tries) -> list[str]:
-        failed_on = tries.workers
-        cluster, hosts = self._cluster, Counter(each.host for each in failed_on)
+        failed_on = [each.name for each in tries.workers]  # which a restarted worker keeps
+        cluster, hosts = self._cluster, Counter(each.host for each in tries.workers)
         pool = cluster.find_workers(tied_to(task)) or list(cluster.workers.values())
         turn = self._turn = (self._turn + CHOICES) % max(len(pool), 1)
         best: dict[tuple[int, int, bool], list[str]] = {}
         for each in pool[turn:] + pool[:turn]:
-            is_other = each.worth_waiting_for and each is not failed_on[-1]
+            is_other = each.worth_waiting_for and each.name != failed_on[-1]
             if is_other and each.memory_limit >= tries.least_cap and eligible(cluster, task, each):
-                rank = hosts[each.host], failed_on.count(each), avoids(cluster, task, each)
+                rank = hosts[each.host], failed_on.count(each.name), avoids(cluster, task, each)
                 best.setdefault(rank, []).append(each.name)
                 if not any(rank) and len(best[rank]) == CHOICES:
                     break

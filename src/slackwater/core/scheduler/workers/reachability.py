@@ -9,6 +9,7 @@ from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.transfers import SCHEDULER, Transfers
 from slackwater.core.scheduler.base.tuning import FAILED_RELAY_SECONDS
 from slackwater.core.scheduler.tasks.lifecycle import Lifecycle
+from slackwater.core.scheduler.tasks.rescue import would_repeat_effect
 from slackwater.core.scheduler.workers.membership import Membership
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import RUNNING, Result, Worker
@@ -23,6 +24,7 @@ class _Failing:
     first: float
     latest: float
     next_attempt: float  # to make a substitute
+    is_put_off: bool = False  # that would repeat a side effect
 
 
 class Reachability:
@@ -30,7 +32,8 @@ class Reachability:
 
     A last copy on it stays on record, and the result is made a second time elsewhere. If that
     fails or gives other bytes, the original is still the result, and its users wait for it,
-    until `holder_timeout` has passed or an operator gives it up.
+    until `holder_timeout` has passed or an operator gives it up. Only then does the worker count as
+    lost, so only then may a second run repeat a side effect.
     """
 
     def __init__(
@@ -95,8 +98,9 @@ class Reachability:
         failing.latest = now
         if now - failing.first > self._cluster.settings.holder_timeout:
             self.give_up(worker)
-        if now >= failing.next_attempt:
+        if now >= failing.next_attempt or (failing.is_put_off and worker in self._given_up):
             failing.next_attempt = now + max(now - failing.first, FAILED_RELAY_SECONDS)
+            failing.is_put_off = self._must_await(worker, result)
             self._work_around(worker, result)
         elif worker in self._given_up and result.ready and not self._cluster.objects.of(result):
             self._fail_readers(result, worker)
@@ -144,9 +148,12 @@ class Reachability:
                 continue
             if not _is_out_of_reach(each):
                 self._arbiter.drop(each, worker, "it can't be read there")
-            elif not self._cluster.objects.of(each):
+            elif not (self._cluster.objects.of(each) or self._must_await(worker, each)):
                 self._cluster.note("recompute", each, worker, "its copy is kept, but can't be read")
                 self._lifecycle.remake(each)
+
+    def _must_await(self, worker: Worker, result: Result) -> bool:
+        return worker not in self._given_up and would_repeat_effect(result)
 
     def _fail_readers(self, result: Result, holder: Worker) -> None:
         text = f"needs {result.name}, which only {holder.name} has, and nobody can read from there"

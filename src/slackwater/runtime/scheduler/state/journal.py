@@ -46,7 +46,7 @@ log = logging.getLogger(__name__)
 
 _Repair = tuple[int, bytes, int]  # a checksum and blob, for the row at a position
 
-FORMAT_VERSION = 7
+FORMAT_VERSION = 8
 JOURNAL_FILE = "journal.sqlite"
 RESTORED_FILE = "restored"  # in the state folder: see docs/guides/backups.md
 RETRY_SECONDS = 0.5
