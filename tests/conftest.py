@@ -1,4 +1,5 @@
 import gc
+import random
 import sys
 from pathlib import Path
 
@@ -7,6 +8,17 @@ import pytest
 # LocalCluster passes sys.path on, so workers can import what tests define.
 TESTS = Path(__file__).parent
 sys.path[:0] = [str(TESTS), str(TESTS.parent)]
+
+
+def pytest_addoption(parser):
+    parser.addoption("--shuffle", type=int, metavar="SEED", help="run the files in a random order")
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(config, items):
+    """A file's tests stay together, as they may share a cluster."""
+    if (seed := config.getoption("shuffle")) is not None:
+        items.sort(key=lambda item: random.Random(f"{seed} {item.path.name}").random())
 
 
 @pytest.fixture(scope="session")
