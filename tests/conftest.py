@@ -1,4 +1,5 @@
 import gc
+import os
 import random
 import sys
 from pathlib import Path
@@ -43,6 +44,14 @@ def no_futures_left_in_cycles(request):
     yield
     if "client" in request.fixturenames:
         gc.collect()
+
+
+@pytest.fixture(autouse=True)
+def no_token_left_set():
+    """Later tests' scripts would give it to the shared cluster, which has another."""
+    before = os.environ.get("SLACKWATER_TOKEN")
+    yield
+    assert os.environ.get("SLACKWATER_TOKEN") == before
 
 
 @pytest.fixture(autouse=True)

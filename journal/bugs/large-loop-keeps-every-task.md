@@ -7,4 +7,4 @@ Status: open
 - **Cause:** A lineage was cut only once it had twice the bytes of its results, which chunks of any size never reach.
 - **Fix:** In part. A lineage of over 32 rounds is now cut into the state folder once it has 20,000 tasks, and as many for each GiB of its results. Results of over 1 GiB must fit in a quarter of that disk's room. Larger ones can't go there, and to forget their lineage with no durable copy would turn a lost worker into lost data. Next: cut them into the store, or keep a round as one description of a layer.
 - **Cost:** Saves are in the background, and write at most 54 KB for each task that the loop has run. Cutting at 20,000 tasks whatever the size was not chosen: 1,000 chunks of 100 MB would pass through the scheduler every 32 rounds, and be held on the workers meanwhile, to free 13 MB of records.
-- **Test:** `tests/core/test_saving.py::test_a_long_loop_of_results_that_the_state_folder_cannot_hold_is_cut`
+- **Test:** `tests/core/test_saving.py::test_a_long_loop_of_results_that_the_state_folder_cannot_hold_is_cut`. A loop of 4 GiB is cut only after 240 rounds, where `test_a_long_loop_of_large_results_is_cut` asks for 60

@@ -112,9 +112,11 @@ class InMemory(Plugin):
     def begin(self, worker):
         self.database = sqlite3.connect(":memory:", check_same_thread=False)
         self.database.execute("create table rows(row)")
+        self.turn = threading.Lock()  # Dask's threads would share the connection's transaction
 
     def add(self, row):
-        self.database.execute("insert into rows values(?)", [row])
+        with self.turn:
+            self.database.execute("insert into rows values(?)", [row])
 
     def end(self, worker):
         self.note("rows", *(row for (row,) in self.database.execute("select * from rows")))

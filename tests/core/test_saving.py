@@ -138,3 +138,8 @@ def test_a_loop_takes_no_more_than_a_quarter_of_the_state_folders_room(monkeypat
 @pytest.mark.xfail(strict=True, reason="journal/bugs/large-loop-keeps-every-task.md")
 def test_a_long_loop_of_results_that_the_state_folder_cannot_hold_is_cut(monkeypatch):
     assert tasks_after_a_long_loop(monkeypatch, 2 * GIB, rounds=240, free=GIB) < 110
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/large-loop-keeps-every-task.md")
+def test_a_long_loop_of_large_results_is_cut(monkeypatch):
+    assert tasks_after_a_long_loop(monkeypatch, 2 * GIB) < 110

@@ -9,7 +9,7 @@ START = """
 import abc, collections.abc, dataclasses, functools, itertools, sys
 from slackwater import Client
 
-client = Client(sys.argv[1])
+client = Client(sys.argv[1], token=sys.argv[2])
 
 def same(value): return value
 def sent(value): return client.submit(same, value, pure=False)
@@ -459,7 +459,7 @@ assert [each.answer for each in client.gather(results)] == [0, 1, 2, 3, 0, 2, 4,
 
 
 def run(cluster, script):
-    command = [sys.executable, "-c", START + script, cluster.scheduler_address]
+    command = [sys.executable, "-c", START + script, cluster.scheduler_address, cluster.token]
     done = subprocess.run(command, capture_output=True, text=True, timeout=300, check=False)
     assert done.returncode == 0, done.stderr
 
