@@ -17,6 +17,8 @@ class Store(s3.S3):
         self.fault = lambda handler: None
         self.checks_conditions = self.takes_ranges = True
         self.page, self.order = 1000, str  # of a listing
+        self.skips_folder = False  # if a listing is to begin after its name, as SeaweedFS does
+        self.headers = {}  # that come with a whole object
 
     def asked(self, method="GET"):
         return [each for each in self.log if each[0] == method and each[1]]
@@ -30,7 +32,7 @@ class _Handler(s3._Handler):
     def answer(self, usual):
         self.fate = fault = self.server.fault(self)
         if isinstance(fault, int):
-            code = {503: "SlowDown", 403: "AccessDenied"}[fault]
+            code = {503: "SlowDown", 403: "AccessDenied", 400: "InvalidRequest"}[fault]
             return fault, s3._xml("Error", Code=code), {}
         answer = usual()
         self.server.log.append((self.command, self.key, self.query, len(answer[1])))
@@ -56,13 +58,19 @@ class _Handler(s3._Handler):
         wanted = self.headers.get("If-Match") if self.server.checks_conditions else None
         if wanted and wanted != headers["ETag"]:
             return 412, s3._xml("Error", Code="PreconditionFailed"), {}
-        return status, body, headers
+        if status == 206:
+            span = self.headers["Range"].replace("=", " ")
+            headers["Content-Range"] = f"{span}/{len(self.server.objects[self.key])}"
+        return status, body, headers | (self.server.headers if status == 200 else {})
 
     def listing(self):
         query, order = self.query, self.server.order
         prefix, delimiter = query.get("prefix", ""), query.get("delimiter")
         after = order(query.get("continuation-token") or query.get("start-after", ""))
         entries = {}
+        if self.server.skips_folder and "start-after" in query:
+            beneath = (key for key in self.server.objects if key.startswith(f"{after}/"))
+            after = max(beneath, default=after)
         for key in sorted(self.server.objects, key=order):
             at = key.find(delimiter, len(prefix)) if delimiter else -1
             name, data = key[: at + 1] or key, self.server.objects[key]

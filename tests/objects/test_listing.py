@@ -1,5 +1,6 @@
 """A listing from many places has every key, and planning asks the server little."""
 
+import asyncio
 import io
 import random
 import threading
@@ -14,7 +15,10 @@ from fsspec.core import get_fs_token_paths
 import slackwater.graph  # noqa: F401
 from slackwater.dask_compat.exchanges import declaring
 from slackwater.dask_compat.reading.blocks import _find_files
+from slackwater.dask_compat.reading.snapshots import Snapshot
+from slackwater.objects import listing
 from slackwater.objects.listing import list_objects
+from slackwater.system import listings
 
 NAMES = {
     "numbers": lambda draws, at: f"part.{at}.parquet",
@@ -35,6 +39,39 @@ def test_every_key_is_found_once(store, fs, kind, is_ordered):
     for is_deep in True, False:
         found = sync(fs.loop, list_objects, fs, "bucket", "t/", is_deep)
         assert [*found] == sorted(f"bucket/{k}" for k in keys if is_deep or k.count("/") == 1)
+
+
+def test_a_server_that_skips_the_folder_that_a_guess_names_loses_no_key(store, fs):
+    store.page, store.skips_folder = 20, True
+    keys = [f"t/year={year}/{at}" for year in (2021, 2022, 2023) for at in range(70)]
+    store.objects |= dict.fromkeys(keys, b"x")
+    found = sync(fs.loop, list_objects, fs, "bucket", "t/", True)
+    assert "t/year=2022" in {each[2].get("start-after") for each in store.log}
+    assert [*found] == sorted(f"bucket/{key}" for key in keys)
+
+
+def test_an_access_points_name_is_not_cut_at_its_slash(fs, monkeypatch):
+    async def listed(_, bucket, prefix, is_deep):
+        return {f"{bucket}|{prefix}": (0, "")}
+
+    monkeypatch.setattr(listing, "list_objects", listed)
+    point = "arn:aws:s3:us-east-1:123456789012:accesspoint/analysts"
+    assert (snapshot := Snapshot(fs)).isdir(f"{point}/t") and [*snapshot.listed] == [f"{point}|t/"]
+
+
+@pytest.mark.parametrize("asker", ["planner", "coroutine"])
+def test_every_caller_forgets_a_listing_once_a_task_may_have_written(store, fs, asker):
+    async def size(path):
+        return (await fs._ls("bucket/t", detail=True))[0]["size"]
+
+    store.objects["t/a"] = b"x"
+    fs.ls("bucket/t")
+    store.objects["t/a"] = b"longer"
+    listings.outdate()
+    if asker == "planner":
+        assert Snapshot(fs).info("bucket/t/a")["size"] == 6
+    else:
+        assert asyncio.run_coroutine_threadsafe(size("bucket/t/a"), fs.loop).result() == 6
 
 
 def test_pages_are_asked_for_at_once(store, fs):

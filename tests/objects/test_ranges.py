@@ -1,7 +1,9 @@
 """Ranges bring one version's bytes, whatever the server does meanwhile."""
 
+import base64
 import random
 import threading
+import zlib
 
 import pytest
 import s3fs
@@ -51,6 +53,17 @@ def test_a_whole_object_needs_no_question_about_its_size(store, fs, size):
     assert not store.asked("HEAD") and (len(store.asked()) > 1) == (size > 40_000)
     with pytest.raises(FileNotFoundError):
         sync(fs.loop, read_whole, fs, "bucket/absent")
+
+
+def test_a_whole_objects_checksum_is_verified(store):
+    config = {"response_checksum_validation": "when_supported"}
+    fs = s3fs.S3FileSystem(**store.options | {"config_kwargs": config})
+    checksum = base64.b64encode(zlib.crc32(DATA).to_bytes(4)).decode()
+    store.objects["a"], store.headers = DATA, {"x-amz-checksum-crc32": checksum}
+    assert sync(fs.loop, read_whole, fs, "bucket/a") == DATA
+    store.objects["a"] = DATA[:-1] + b"x"
+    with pytest.raises(Exception, match="did not match calculated checksum"):
+        sync(fs.loop, read_whole, fs, "bucket/a")
 
 
 def test_ranges_are_under_way_at_once(store, fs):

@@ -18,7 +18,7 @@ import slackwater.graph  # noqa: F401
 from slackwater.dask_compat import reads
 from slackwater.dask_compat.exchanges import declaring, files, switch
 from slackwater.dask_compat.reading import blocks, planning
-from slackwater.dask_compat.reading.parquet import open_each, read_each
+from slackwater.dask_compat.reading.parquet import _call, open_each, read_each
 from tests.exchange.test_differential import check, describe_with_blocks
 
 
@@ -122,6 +122,56 @@ def test_a_file_may_be_replaced_after_planning_unless_it_is_split(store, fs, sma
             read_each(reader, parts[-1:])
     else:
         assert read_each(reader, parts)[0].equals(frame(1, 900)[["a"]])
+
+
+@pytest.mark.parametrize("options", [{}, {"open_file_options": {"cache_type": "none"}}])
+def test_a_file_whose_row_groups_were_planned_may_not_be_replaced(store, fs, small, options):
+    put(store, "t/0.parquet", frame(0, 800), row_group_size=400)
+    reader, (part,) = planned(store, filters=[("at", ">=", 0)], **options)
+    assert len(_call(type(reader).__call__, reader, part)) == 800
+    put(store, "t/0.parquet", frame(0, 2000), row_group_size=400)
+    with pytest.raises(OSError, match="was replaced"):
+        _call(type(reader).__call__, reader, part)
+
+
+@pytest.mark.parametrize("not_zero", [False, True])
+def test_the_only_block_of_a_replaced_file_is_all_of_the_new_one(store, fs, not_zero):
+    store.objects["a"] = b"head\n1\n"
+    with declaring():
+        _, ([part],) = dask.bytes.read_bytes("s3://bucket/a", b"\n", not_zero, **store.options)
+    store.objects["a"] = new = b"head\n" + b"2\n" * 100
+    arguments = [getattr(each, "value", each) for each in part.dask[part.key].args]
+    assert blocks._read_block(read_block_from_file, *arguments) == new[5 * not_zero :]
+
+
+def test_a_users_own_read_makes_s3fss_requests(client, store, fs):
+    store.objects["a"] = bytes(7 << 20)
+    assert client.submit(lambda: len(fs.cat_file("bucket/a"))).result() == 7 << 20
+    assert [each[0] for each in store.log] == ["HEAD", "GET"]
+
+
+@pytest.mark.parametrize("after", [0, 1])
+@pytest.mark.parametrize("way", ["cat", "get"])
+def test_a_users_own_download_never_mixes_two_versions(client, store, fs, tmp_path, way, after):
+    """It is replaced just before the first range, or once two ranges have been sent."""
+
+    def replace(handler):
+        ranges.extend(filter(None, [handler.headers.get("Range")]))
+        if len(ranges) > 2 * after:
+            store.objects["a"] = b"b" * 4000
+
+    def download():
+        options = {"chunksize": 1000, "max_concurrency": 2}
+        if way == "get":
+            fs.get_file("bucket/a", str(tmp_path / "a"), **options)
+            return (tmp_path / "a").read_bytes()
+        return fs.cat_file("bucket/a", **options)
+
+    store.objects["a"], ranges = b"a" * 3000, []
+    assert client.submit(download, pure=False).result() == b"a" * 3000
+    store.fault = replace
+    with pytest.raises(OSError, match="was replaced"):
+        client.submit(download, pure=False).result()
 
 
 @pytest.mark.parametrize(

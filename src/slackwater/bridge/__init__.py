@@ -72,10 +72,11 @@ def _divert_bags(module: Any) -> None:
 
 
 def _change_s3fs(module: Any) -> None:
-    from slackwater.objects import clients, routes
+    from slackwater.objects import clients, downloads, routes
 
     clients.install(module)
     if _in_task_process():
+        downloads.install(module)
         routes.install(module)
 
 

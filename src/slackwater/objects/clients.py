@@ -6,15 +6,21 @@ import asyncio
 import functools
 import os
 import random
+import socket
+import struct
 from collections.abc import Callable, Coroutine, Iterable
 from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
+from slackwater.objects import downloads
+
 CONNECTIONS = 32  # for each process; botocore's default is 10
 BUSY = (429, 500, 502, 503, 504)
 # botocore first waits for up to 1 s, and a read is as slow as the slowest of its requests.
 FIRST_WAIT_SECONDS, MOST_ATTEMPTS = 0.02, 11  # 10 s in all, on average
+# `struct linger`: on, for no time. Its fields are shorts on Windows.
+_NO_LINGER = struct.pack("HH" if os.name == "nt" else "ii", 1, 0)
 
 T = TypeVar("T")
 
@@ -38,7 +44,11 @@ def install(s3fs: Any) -> None:
     @functools.wraps(configure)
     def with_connections(fs: Any) -> dict[str, Any]:
         most = fs.storage_options.get("max_concurrency", CONNECTIONS)
-        return {"max_pool_connections": max(most, 10), **configure(fs)}
+        config = {"max_pool_connections": max(most, 10), **configure(fs)}
+        if "http_session_cls" not in config:
+            given = config.get("connector_args") or {}
+            config["connector_args"] = {"socket_factory": _abortive_socket, **given}
+        return config
 
     @functools.wraps(connect)
     async def connect_and_tune(fs: Any, *args: Any, **kwargs: Any) -> Any:
@@ -46,11 +56,22 @@ def install(s3fs: Any) -> None:
         if "_is_tuned" not in vars(client):
             client._is_tuned = True
             client.meta.events.register("before-send.s3.GetObject", _add_range)
+            client.meta.events.register("after-call.s3.GetObject", downloads.note)
             if not _has_own_retries(fs, client):
                 client.meta.events.register_first("needs-retry.s3", _back_off)
         return client
 
     kind._prepare_config_kwargs, kind.set_session = with_connections, connect_and_tune
+
+
+def _abortive_socket(address: tuple[Any, ...]) -> socket.socket:
+    """One that sends nothing once it is closed, as it is when its process is killed.
+
+    By default the kernel keeps trying for minutes, and the request could replace a later run's.
+    """
+    made = socket.socket(*address[:3])
+    made.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _NO_LINGER)
+    return made
 
 
 def _has_own_retries(fs: Any, client: Any) -> bool:

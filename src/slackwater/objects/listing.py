@@ -1,7 +1,9 @@
 """Lists many objects from several places at once.
 
-S3 gives 1,000 keys at a time, in order, and can begin after any key. Where to begin is guessed from
-the keys seen so far. A bad guess costs a request, and changes no result.
+S3 gives 1,000 keys at a time, with a token for the next page, and can also begin after any key.
+Where to begin is guessed, and servers differ in what they make of a key that is not there. So a
+guess only supplies a token. Every key comes from the first page or from a token's, and a token is
+dropped only if its page has a key from which another token has been followed.
 """
 
 from __future__ import annotations
@@ -24,15 +26,10 @@ Listing = dict[str, tuple[int, str]]  # each object's size and ETag, by bucket a
 @dataclass
 class _Page:
     objects: Listing = field(default_factory=dict)  # by key
-    last: str = ""  # key or folder
     token: str | None = None  # of the next page
 
 
 _page = ContextVar[_Page | None]("page", default=None)
-
-
-class _Unordered(Exception):
-    """As are S3's directory buckets, and stores that walk a tree."""
 
 
 async def list_objects(fs: Any, bucket: str, prefix: str, is_deep: bool) -> Listing:
@@ -40,10 +37,7 @@ async def list_objects(fs: Any, bucket: str, prefix: str, is_deep: bool) -> List
     client = await fs.set_session()
     client.meta.events.register("before-send.s3.ListObjectsV2", partial(_send, client), __name__)
     asked = {"Bucket": bucket, "Prefix": prefix, "Delimiter": "" if is_deep else "/", **fs.req_kw}
-    try:
-        found = await _Lister(fs, asked, 1 if bucket.endswith("--x-s3") else CONNECTIONS).run()
-    except _Unordered:
-        found = await _Lister(fs, asked, 1).run()
+    found = await _Lister(fs, asked, 1 if bucket.endswith("--x-s3") else CONNECTIONS).run()
     return {f"{bucket}/{key}": found[key] for key in sorted(found)}
 
 
@@ -51,6 +45,7 @@ class _Lister:
     def __init__(self, fs: Any, asked: dict[str, str], most: int) -> None:
         self._fs, self._asked, self._most = fs, asked, most
         self._found: Listing = {}
+        self._followed: set[str] = set()  # the last keys of pages whose tokens were followed
         self._running = 0
 
     async def run(self) -> Listing:
@@ -62,19 +57,22 @@ class _Lister:
         group.create_task(self._list(group, after, until))
 
     async def _list(self, group: asyncio.TaskGroup, after: str, until: str | None) -> None:
+        """It makes no guesses past `until`, where another began."""
         where = {"StartAfter": after} if after else {}
         while True:
             _page.set(page := _Page())
             await self._fs._call_s3("list_objects_v2", **self._asked, **where)
-            self._found |= page.objects
-            keys = [after, *page.objects]
-            if self._most > 1 and keys != sorted(keys):
-                raise _Unordered
-            if page.token is None or (until is not None and page.last >= until):
+            if "StartAfter" not in where:
+                self._found |= page.objects
+            keys = [*page.objects]
+            if page.token is None or not self._followed.isdisjoint(keys):
                 break
-            where, after = {"ContinuationToken": page.token}, keys[-1]
-            cuts = _cuts(keys[1:], len(self._asked["Prefix"]))
-            cuts = (each for each in cuts if page.last < each and (until is None or each < until))
+            self._followed.update(keys[-1:])
+            where = {"ContinuationToken": page.token}
+            if not keys or keys != sorted(keys) or keys[0] <= after:  # as when it walks a tree
+                continue
+            cuts = _cuts(keys, len(self._asked["Prefix"]))
+            cuts = (each for each in cuts if until is None or each < until)
             for cut in [*cuts][: self._most - self._running]:
                 self._start(group, cut, until)
                 until = cut
@@ -85,7 +83,7 @@ def _cuts(keys: list[str], fixed: int) -> Iterator[str]:
     """Where later keys may begin, the furthest first: these keys' common start, counted up."""
     same = len(commonprefix(keys[len(keys) // 2 :]))  # noqa: RUF071
     signs = {sign for key in keys for sign in key[same : same + 2] if sign.isalnum()}
-    for at, own in enumerate(keys[-1][:same] if keys else ""):
+    for at, own in enumerate(keys[-1][:same]):
         if at >= fixed and own in signs:
             yield from (keys[-1][:at] + each for each in sorted(signs, reverse=True) if each > own)
 
@@ -116,8 +114,6 @@ def _parse(body: bytes, page: _Page) -> bool:
         decode(each.findtext(key, "")): (int(each.findtext(size, "0")), each.findtext(tag, ""))
         for each in root.iterfind(space + "Contents")
     }
-    folders = root.iterfind(f"{space}CommonPrefixes/{space}Prefix")
-    page.last = max([*page.objects, *(decode(each.text or "") for each in folders)], default="")
     if root.findtext(space + "IsTruncated") == "true":
         page.token = root.findtext(space + "NextContinuationToken", "")
     return True

@@ -27,7 +27,8 @@ Target = tuple[int, memoryview]  # where in the object some bytes are, and where
 
 class Replaced(FileExpired):  # type: ignore[misc]
     def __init__(self, path: str, tag: str) -> None:
-        text = f"s3://{path} was replaced as it was being read: its ETag is no longer {tag}"
+        text = f"s3://{path} was replaced as it was being read"
+        text += f": its ETag is no longer {tag}" if tag else ""
         OSError.__init__(self, errno.EBUSY, text)
         self._given = path, tag
 
@@ -46,6 +47,10 @@ class Version:
     async def latest(cls, fs: Any, path: str) -> Version:
         info = await fs._info(path, refresh=True)
         return cls(fs, path, info["size"], info.get("ETag", ""))
+
+    def check(self, tag: str | None) -> None:
+        if tag and self.tag and tag.strip('"') != self.tag.strip('"'):
+            raise Replaced(self.path, self.tag)
 
     async def read(self, start: int, end: int) -> bytes:
         stream = _stream(min(end, self.size) - start)
@@ -109,8 +114,7 @@ class Version:
 
     async def _take(self, body: Any, status: int, tag: str | None, piece: list[Target]) -> None:
         try:
-            if tag and self.tag and tag.strip('"') != self.tag.strip('"'):
-                raise Replaced(self.path, self.tag)
+            self.check(tag)
             # A server may ignore a range, and send everything.
             if not await _copy(body.read, piece[0][0] if status == 206 else 0, piece):
                 raise Replaced(self.path, self.tag)
@@ -121,7 +125,10 @@ class Version:
 
 
 async def read_whole(fs: Any, path: str) -> bytes:
-    """Its first request brings a small object, or else tells its size and version."""
+    """Its first request brings a small object, or else tells its size and version.
+
+    Only a whole body's checksum can be verified, so ranges replace one only where s3fs's would.
+    """
     bucket, key, _ = fs.split_path(path)
 
     async def attempt(in_ranges: bool) -> bytes:
@@ -132,8 +139,10 @@ async def read_whole(fs: Any, path: str) -> bytes:
         finally:
             clients.unsigned.reset(token)
         body, size, tag = answer["Body"], answer.get("ContentLength", 0), answer.get("ETag")
+        has_checksum = any(name.startswith("Checksum") for name in answer)
+        most = fs.default_block_size if has_checksum else 0
         try:
-            if size <= 2 * PIECE or not (tag and in_ranges):
+            if size <= max(most, 2 * PIECE) or not (tag and in_ranges):
                 return bytes(await body.read())
             version, stream = Version(fs, path, size, tag), _stream(size)
             version._signed = signed if signed.done() else None

@@ -1,8 +1,12 @@
-"""Sends s3fs's large reads and writes over many connections. Only task processes do so."""
+"""Sends the large reads and writes of Dask's own steps over many connections, in a task process.
+
+A user's own call of s3fs makes the requests that it would make anywhere.
+"""
 
 from __future__ import annotations
 
 import functools
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
@@ -10,6 +14,7 @@ from slackwater.objects import is_plain_s3
 from slackwater.system import sources
 
 being_piped: list[str] = []  # paths
+is_dasks_read: Callable[[], bool] = bool  # set by task/readers.py
 
 
 def install(s3fs: Any) -> None:
@@ -21,7 +26,8 @@ def install(s3fs: Any) -> None:
     async def cat_file(fs: Any, path: str, *args: Any, **kwargs: Any) -> Any:
         from slackwater.objects import ranges
 
-        if args or any(each is not None for each in kwargs.values()) or not is_plain_s3(fs):
+        has_options = args or any(each is not None for each in kwargs.values())
+        if has_options or not (is_plain_s3(fs) and is_dasks_read()):
             return await cat(fs, path, *args, **kwargs)
         return await ranges.read_whole(fs, path)
 
@@ -47,7 +53,7 @@ def install(s3fs: Any) -> None:
 
         fs = file.fs
         is_large = min(end, file.size) - start > 2 * ranges.PIECE
-        if not (is_large and is_plain_s3(fs) and file.req_kw == fs.req_kw):
+        if not (is_large and is_plain_s3(fs) and file.req_kw == fs.req_kw and is_dasks_read()):
             return fetch(file, start, end)
         version = ranges.Version(fs, file.path, file.size, file.details.get("ETag", ""))
         return fsspec.asyn.sync(fs.loop, version.read, start, end)

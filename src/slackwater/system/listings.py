@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from functools import wraps
+from operator import attrgetter
 from typing import Any
 
 from slackwater.system.cached_files import checking, checking_async
@@ -12,13 +14,13 @@ _turn = 0
 
 
 def outdate() -> None:
-    """Each file system notices at its next call, so no call loses a listing that it is using."""
+    """Each file system notices when it next asks whether it has a listing."""
     global _turn
     _turn += 1
 
 
 def install() -> None:
-    after_import("fsspec.asyn", _check_before_calls, needed_by="fsspec")
+    after_import("fsspec.spec", _check_listings, needed_by="fsspec")
     after_import("fsspec.implementations.cached", _check_copies, needed_by="fsspec")
 
 
@@ -30,15 +32,21 @@ def _check_copies(cached: Any) -> None:
             kind._check_file_async = checking_async(kind._check_file_async, lambda: _turn)
 
 
-def _check_before_calls(asyn: Any) -> None:
-    sync = asyn.sync
+def _check_listings(spec: Any) -> None:
+    """Not in `cache[path]`, which follows `path in cache` and must not fail."""
+    for name in ("__contains__", "__iter__", "get"):
+        setattr(spec.DirCache, name, _forgetting(getattr(spec.DirCache, name), lambda cache: cache))
+    kind = spec.AbstractFileSystem
+    kind._ls_from_cache = _forgetting(kind._ls_from_cache, attrgetter("dircache"))
 
-    @wraps(sync)
-    def check_and_sync(loop: Any, func: Any, *args: Any, **kwargs: Any) -> Any:
-        system = getattr(func, "__self__", args[0] if args else None)
-        if isinstance(system, asyn.AsyncFileSystem) and vars(system).get("_listed_in", 0) != _turn:
-            system._listed_in = _turn
-            system.dircache.clear()
-        return sync(loop, func, *args, **kwargs)
 
-    asyn.sync = check_and_sync
+def _forgetting(method: Callable[..., Any], cache_of: Callable[[Any], Any]) -> Callable[..., Any]:
+    @wraps(method)
+    def check_and_call(owner: Any, *args: Any, **kwargs: Any) -> Any:
+        cache, turn = cache_of(owner), _turn
+        if not isinstance(cache, dict) and vars(cache).get("_listed_in", 0) != turn:
+            cache.clear()
+            cache._listed_in = turn
+        return method(owner, *args, **kwargs)
+
+    return check_and_call

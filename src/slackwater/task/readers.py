@@ -63,6 +63,7 @@ class Readers:
     def __init__(self, link: Link) -> None:
         self._link = link
         self._away: worker.Task | None = None
+        routes.is_dasks_read = _is_dasks_read
         after_import("fsspec.asyn", self._watch_fsspec, needed_by="fsspec")
         after_import("zarr.core.sync", self._watch_zarr, needed_by="zarr")
 
@@ -147,6 +148,12 @@ class Readers:
                     self._link.exchange(Back())
                     self._link.seconds_waited += time.perf_counter() - began
                 self._away = None
+
+
+def _is_dasks_read() -> bool:
+    """Whether the running task is in one of Dask's readers, and in no code of the user's."""
+    with current_frames() as frames:
+        return role_of(frames[threading.main_thread().ident or 0], True) is Role.READER
 
 
 def role_of(frame: FrameType | None, waits_itself: bool) -> Role | None:

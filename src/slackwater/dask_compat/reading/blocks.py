@@ -5,6 +5,7 @@ Through s3fs's read-ahead, Dask's three reads of a block of 64 MB fetch 200.
 
 from __future__ import annotations
 
+import io
 from types import FunctionType
 from typing import Any
 
@@ -111,4 +112,5 @@ def _read_block(original: Any, file: Any, start: int, length: int | None, delimi
     except Replaced:
         if start > 1 or start + length < file.listed[0]:
             raise
-    return original(file, start, length, delimiter)  # its only block, so nothing can be mixed
+    # Its only block, so nothing can be mixed. The new version has a length of its own.
+    return read_block(io.BytesIO(file.fs.cat_file(file.path)), start, None, delimiter)

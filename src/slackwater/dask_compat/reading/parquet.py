@@ -31,9 +31,26 @@ def install(reader: Any) -> None:
 
 
 def _call(original: Any, reader: Any, part: Any) -> Any:
-    if not _suits(reader, [part]):
+    if _suits(reader, [part]):
+        return read_each(reader, [part])[0]
+    pinned = [each for each in pieces_of(part) if type(each) is dict and _is_pinned(each)]
+    try:
         return original(reader, part)
-    return read_each(reader, [part])[0]
+    finally:  # an error too may come from another version
+        for each in pinned if is_plain_s3(reader.fs) else ():
+            _check_version(reader.fs, each)
+
+
+def _is_pinned(piece: dict[str, Any]) -> bool:
+    """Whether the plan says more of its file than its path, and so holds only for that version."""
+    return LISTED in piece and (piece[LISTED][2] or piece["piece"][1] not in (None, [None]))
+
+
+def _check_version(fs: Any, piece: dict[str, Any]) -> None:
+    from slackwater.objects.ranges import Version
+
+    planned = Version(fs, piece["piece"][0], *piece[LISTED][:2])
+    planned.check(fsspec.asyn.sync(fs.loop, Version.latest, fs, planned.path).tag)
 
 
 def read_each(reader: Any, parts: list[Any], opened: list[Parquet] | None = None) -> list[Any]:
@@ -98,7 +115,7 @@ class _Ahead:
     async def _get(
         self, piece: Any, opened: Parquet | None = None, only_opens: bool = False
     ) -> Parquet:
-        """A file that is all in one part may have been replaced since it was listed, as on Dask."""
+        """Unless it is pinned, its file may have been replaced since it was listed, as on Dask."""
         from slackwater.objects.parquet import Parquet
         from slackwater.objects.ranges import Replaced, Version
 
@@ -116,7 +133,7 @@ class _Ahead:
             else:
                 await file.fetch(opened is not None, self._is_alone)
         except Replaced:
-            if not listed or listed[2]:
+            if not listed or _is_pinned(piece):
                 raise
             return await self._get({"piece": piece["piece"]}, None, only_opens)
         return file

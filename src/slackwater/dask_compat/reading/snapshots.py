@@ -125,7 +125,8 @@ class Snapshot(AbstractFileSystem):  # type: ignore[misc]
     def _list(self, start: str, is_deep: bool) -> list[str]:
         from slackwater.objects.listing import list_objects
 
-        bucket, _, prefix = start.partition("/")
+        bucket = self.fs.split_path(start)[0]  # an access point's name has a slash
+        prefix = start[len(bucket) + 1 :]
         try:
             found = self._wait(list_objects, bucket, prefix, is_deep)
         except FileNotFoundError:
