@@ -109,7 +109,7 @@ def test_an_object(killed_in):
             "storage_options": s3.options,
             "compute": False,
         }
-        where = "slackwater.dask_compat.writing.stages.Stage._add", 1
+        where = "slackwater.dask_compat.writing.stages.Stage._add_to_object", 1
         killed_in(lambda rows: rows.to_csv("s3://bucket/rows.csv", **options), *where)
         assert s3.objects == {"rows.csv": b"older\n" + ROWS.to_csv().encode()}
 

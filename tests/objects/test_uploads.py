@@ -1,10 +1,14 @@
 """An upload in parts leaves the whole object or nothing, by the time that its writer ends."""
 
+import asyncio
 import hashlib
 import random
+import socket
 import threading
 
 import pytest
+import s3fs
+from fsspec.asyn import sync
 
 from slackwater.dask_compat.writing.drafts import whole
 from tests.libraries import s3
@@ -76,3 +80,28 @@ def test_a_commit_whose_answer_is_lost_counts_if_the_object_is_ours(
         with pytest.raises(FileNotFoundError):
             whole(write, fs, [2000])
     assert store.commits == [("0", DATA[:2000])]
+
+
+@pytest.mark.parametrize("option", [{"ChecksumAlgorithm": "CRC32"}, {"IfNoneMatch": "*"}])
+def test_an_option_that_is_not_listed_leaves_the_upload_to_s3fs(store, option):
+    whole(write, s3fs.S3FileSystem(**store.options, s3_additional_kwargs=option), [6000])
+    assert [each[2] for each in store.asked("PUT")] == [{}]
+
+
+def test_a_closed_connection_sends_nothing_more():
+    """It is reset, which drops what its kernel has yet to send. A kill closes it likewise."""
+
+    async def begin_and_abandon():
+        put = asyncio.ensure_future(fs._call_s3("put_object", Bucket="b", Key="k", Body=DATA))
+        connection, _ = await asyncio.to_thread(server.accept)
+        await asyncio.to_thread(connection.recv, 1)
+        put.cancel()
+        await asyncio.gather(put, return_exceptions=True)
+        return connection
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        address = f"http://127.0.0.1:{server.getsockname()[1]}"
+        fs = s3fs.S3FileSystem(key="dummy", secret="dummy", endpoint_url=address)
+        with sync(fs.loop, begin_and_abandon) as connection, pytest.raises(ConnectionResetError):
+            while connection.recv(1 << 16):
+                pass

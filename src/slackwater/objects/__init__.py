@@ -11,6 +11,10 @@ import sys
 from typing import Any
 
 
+def is_s3(fs: Any) -> bool:
+    return isinstance(fs, getattr(sys.modules.get("s3fs.core"), "S3FileSystem", ()))
+
+
 def is_plain_s3(fs: Any) -> bool:
     """Whether this package may stand in for the file system's own methods."""
     kind = getattr(sys.modules.get("s3fs.core"), "S3FileSystem", None)

@@ -9,6 +9,7 @@ from collections import deque
 from collections.abc import Coroutine
 from concurrent.futures import Future
 from contextlib import suppress
+from itertools import pairwise
 from typing import Any
 
 from slackwater.config.limits import MIB
@@ -18,14 +19,29 @@ PART = 5 * MIB  # the least that S3 takes
 LARGEST_WHOLE = 8 * MIB  # parts would not be sooner, as they need two more requests
 MOST_BEHIND, MOST_REQUESTS = 8 * PART, 32  # s3fs itself holds 50 MiB
 PARTS_A_SIZE = 1000  # which then doubles, as S3 takes only 10,000
+LARGEST_COPY = 1024 * MIB  # for one request
+
+# What an append keeps of the older object, as s3fs's does.
+_DESCRIBING = (
+    *("CacheControl", "ContentDisposition", "ContentEncoding", "ContentLanguage", "ContentType"),
+    *("Expires", "Metadata", "StorageClass", "WebsiteRedirectLocation"),
+    *("ServerSideEncryption", "SSEKMSKeyId", "BucketKeyEnabled"),
+    *("ObjectLockMode", "ObjectLockRetainUntilDate", "ObjectLockLegalHoldStatus"),
+)
+# Options of requests that mean the same however an object is cut up.
+_FOR_ANY_PARTS = frozenset({
+    *_DESCRIBING, "ACL", "ExpectedBucketOwner", "RequestPayer", "Tagging",
+    "GrantFullControl", "GrantRead", "GrantReadACP", "GrantWriteACP", "SSEKMSEncryptionContext",
+    "SSECustomerAlgorithm", "SSECustomerKey", "SSECustomerKeyMD5",
+})  # fmt: skip
 
 
 def suits(fs: Any) -> bool:
-    """Unless the user has a say in how objects are cut up."""
+    """Unless the user has a say in how objects are cut up, or has an option that is not listed."""
     if not is_plain_s3(fs):
         return False
     has_sizes = fs.storage_options.keys() & {"fixed_upload_size", "default_block_size"}
-    return not (has_sizes or "acl" in fs.s3_additional_kwargs)
+    return not has_sizes and _FOR_ANY_PARTS.issuperset(fs.s3_additional_kwargs)
 
 
 class Behind:
@@ -87,6 +103,35 @@ class Upload:
         self._size = self._sent = 0
         self._begun: Future[Any] | None = None
         self._parts: list[Future[Any]] = []
+        acl = fs.s3_additional_kwargs.get("acl")  # which s3fs's files take for `ACL`
+        self._described: dict[str, Any] = {"ACL": acl} if acl else {}
+
+    def begin_with_older(self) -> None:
+        """Makes it an append. s3fs's own commits an empty object if it can't fetch the old one."""
+        from fsspec.asyn import sync
+
+        from slackwater.objects.ranges import Version
+
+        fs = self._fs
+        try:
+            head = fs.call_s3("head_object", **self._name)
+        except FileNotFoundError:
+            return
+        kept = head.keys() & _DESCRIBING - fs.s3_additional_kwargs.keys()
+        self._described |= {name: head[name] for name in kept}
+        older = Version(fs, self._path, head["ContentLength"], head.get("ETag", ""))
+        if older.size < PART:
+            return self.write(sync(fs.loop, older.read, 0, older.size))
+        count = -(-older.size // LARGEST_COPY)
+        for start, end in pairwise(older.size * at // count for at in range(count + 1)):
+            copy: dict[str, Any] = {
+                "CopySource": {name: self._name[name] for name in ("Bucket", "Key")}
+            }
+            if count > 1:
+                copy |= {"CopySourceRange": f"bytes={start}-{end - 1}"}
+                copy |= {"CopySourceIfMatch": older.tag}
+            self._add_part("upload_part_copy", copy)
+        self._size = self._sent = older.size
 
     def ask_if_there(self) -> Future[bool]:
         """Whether it will replace an object that the user may see."""
@@ -141,12 +186,15 @@ class Upload:
         return body
 
     def _send_part(self) -> None:
+        self._add_part("upload_part", {"Body": self._take(self._part_size)})
+
+    def _add_part(self, method: str, given: dict[str, Any]) -> None:
         self._behind.make_room()
         if self._begun is None:
-            self._begun = self._behind.start(self._fs, self._call("create_multipart_upload"))
-        body = self._take(self._part_size)
-        work = self._put_part(len(self._parts) + 1, body)
-        self._parts.append(self._behind.start(self._fs, work, len(body)))
+            begin = self._call("create_multipart_upload", **self._described)
+            self._begun = self._behind.start(self._fs, begin)
+        work = self._put_part(method, len(self._parts) + 1, given)
+        self._parts.append(self._behind.start(self._fs, work, len(given.get("Body", b""))))
 
     async def _call(self, method: str, **given: Any) -> Any:
         if self._begun is not None and method != "create_multipart_upload":
@@ -154,14 +202,16 @@ class Upload:
         return await self._fs._call_s3(method, **self._name, **given)
 
     async def _put(self, body: bytes) -> None:
-        await self._call("put_object", Body=body)
+        await self._call("put_object", Body=body, **self._described)
         self._fs.invalidate_cache(self._path)
 
-    async def _put_part(self, number: int, body: bytes) -> dict[str, Any]:
-        answer = await self._call("upload_part", PartNumber=number, Body=body)
-        return {"PartNumber": number} | {
-            name: answer[name] for name in ("ETag", "ChecksumSHA256") if name in answer
-        }
+    async def _put_part(self, method: str, number: int, given: dict[str, Any]) -> dict[str, Any]:
+        """An upload that was begun with a checksum's algorithm must list each part's."""
+        answer = await self._call(method, PartNumber=number, **given)
+        answer = answer.get("CopyPartResult", answer)
+        algorithm = self._fs.s3_additional_kwargs.get("ChecksumAlgorithm", "SHA256")
+        names = answer.keys() & {"ETag", f"Checksum{algorithm.upper()}"}
+        return {"PartNumber": number} | {name: answer[name] for name in names}
 
     async def _complete(self) -> None:
         try:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import copy
 import os
+import warnings
 from collections.abc import Sequence
 from functools import partial
 from types import FunctionType, SimpleNamespace
@@ -12,7 +13,13 @@ from typing import Any
 from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.exchanges.switch import declaring, is_for_us
 from slackwater.dask_compat.writing import jobs, stages
-from slackwater.dask_compat.writing.drafts import beneath, check_target, is_disk, open_draft
+from slackwater.dask_compat.writing.drafts import (
+    beneath,
+    check_target,
+    home_of,
+    is_disk,
+    open_draft,
+)
 from slackwater.dask_compat.writing.jobs import call
 from slackwater.dask_compat.writing.stages import Stage
 from slackwater.system import cached_files, sources, writes
@@ -54,7 +61,9 @@ def _to_csv(original: Any, /, *args: Any, **kwargs: Any) -> Any:
             **options | {"compute": False}
         )
     firsts = [parts[0][1] for parts in files.values()]
-    if not all(map(_can_be_staged, firsts)):
+    count = max(map(len, files.values()))
+    is_whole_object = count == 1 and "w" in firsts[0].mode and not is_disk(firsts[0].fs)
+    if is_whole_object or not all(map(_can_be_staged, firsts)):
         return original(**options)
 
     def build(token: Any) -> list[Any]:
@@ -64,7 +73,7 @@ def _to_csv(original: Any, /, *args: Any, **kwargs: Any) -> Any:
         return jobs.lazily(build)
     paths = [file.path for file in firsts]
     try:
-        return jobs.at_once(build, partial(stages.clear, firsts[0].fs, paths), given)
+        return jobs.at_once(build, partial(stages.clear, firsts[0].fs, paths, count=count), given)
     finally:
         for each in copies.values():
             cached_files.drop(each)
@@ -80,7 +89,7 @@ def _written(token: Any, name: str, parts: list[_Part], copies: list[str]) -> An
     file = parts[0][1]
     begun = call(begin, file, jobs.after(parts[0][0], token))
     staged = [call(stage_csv, part[0], begun, file, at, part[2]) for at, part in enumerate(parts)]
-    return call(end, file, call(commit_csv, file, begun, staged), name, copies)
+    return call(end, file, call(commit_csv, file, begun, staged), name, copies, len(parts))
 
 
 def begin(file: Any, token: str) -> _Begun:
@@ -141,11 +150,18 @@ def _mark_byte_order(stage: Stage, count: int, mark: bytes) -> None:
 
 
 @writes.unfenced()
-def end(file: Any, begun: _Begun, name: str = "", copies: Sequence[str] = ()) -> str:
+def end(
+    file: Any, begun: _Begun, name: str = "", copies: Sequence[str] = (), count: int = 0
+) -> str:
     """A task of its own, since the commit needs the stage until it is known to have finished."""
     cached_files.drop(copies)
-    for token in (begun[0], *begun[2]):
-        Stage(file.fs, file.path, token).clear()
+    try:
+        Stage(file.fs, file.path, begun[0]).clear(count)
+        for token in begun[2]:
+            Stage(file.fs, file.path, token).clear()
+    except Exception as error:  # a write that raises must have added nothing
+        text = f"{file.path} is written, but its parts are still in {home_of(file.path)}: {error!r}"
+        warnings.warn(text, stacklevel=1)
     return str(os.path.normpath(name or file.path))
 
 

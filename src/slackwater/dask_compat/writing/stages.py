@@ -20,9 +20,11 @@ from slackwater.dask_compat.writing.drafts import (
     open_draft,
     protocols,
 )
+from slackwater.objects import is_s3
 from slackwater.system.portable import lock_file
 
 PIECE_BYTES = 4 * MIB
+_MOST_REMOVED = 1000  # objects, by one request
 _STAGE = "parts-"
 _PLAN = "plan"  # where the parts are being added to the file, and how many there are
 _DONE, _SPOILT = "done", "spoilt"
@@ -85,11 +87,16 @@ class Stage:
         return open_draft(self.fs, self / name)
 
     def check(self, count: int) -> None:
-        with suppress(FileNotFoundError):
+        try:
             found = set(map(os.path.basename, self.fs.ls(self._folder, detail=False)))
-            if found.issuperset(map(str, range(count))):
-                return
-        raise self._missing()
+        except FileNotFoundError:
+            found = set()
+        except PermissionError:  # a missing part then shows as it is read, before any commit
+            if self._is_disk:
+                raise
+            return
+        if not found.issuperset(map(str, range(count))):
+            raise self._missing()
 
     def _missing(self) -> OSError:
         return OSError(
@@ -117,16 +124,38 @@ class Stage:
             if not self.has(_DONE):
                 self.check(count)
                 self.note(_PLAN, f"{self.size()} {count}")
-                self._add(count)
-                self.note(_DONE)
+                (self._add_to_file if self._is_disk else self._add_to_object)(count)
+                with suppress(Exception):  # the rows are there, as the plan shows any later run
+                    self.note(_DONE)
 
-    def _add(self, count: int) -> None:
-        path = self.path
-        with open(path, "ab") if self._is_disk else open_draft(self.fs, path, "ab") as file:
-            file.writelines(self.pieces(count))
-            if self._is_disk:
+    def _add_to_file(self, count: int) -> None:
+        start = self.size()
+        try:
+            with open(self.path, "ab") as file:
+                file.writelines(self.pieces(count))
                 file.flush()
                 os.fsync(file.fileno())
+        except OSError:
+            with suppress(OSError):
+                os.truncate(self.path, start)
+            raise
+
+    def _add_to_object(self, count: int) -> None:
+        """A commit may have been carried out, though its answer was lost."""
+        try:
+            with open_draft(self.fs, self.path, "ab") as file:
+                file.writelines(self.pieces(count))
+        except Exception as error:
+            try:
+                self.fs.invalidate_cache()
+                if self._outcome() == _DONE:
+                    return
+            except Exception:
+                error.add_note(
+                    f"The store does not say whether {self.path} has these rows. It has all of "
+                    "them or none. Check it before you append them again"
+                )
+            raise
 
     def settle_others(self) -> None:
         """Only the file's lock says that they are not at work."""
@@ -137,6 +166,13 @@ class Stage:
         """Finds what came of an append that was stopped, and takes it back if it was cut short."""
         if not self.has(_PLAN) or self.has(_DONE) or self.has(_SPOILT):
             return
+        if outcome := self._outcome():
+            self.note(outcome)
+        else:
+            self.fs.rm_file(self / _PLAN)
+
+    def _outcome(self) -> str | None:
+        """None if the file is, or has now been made, as it was before the plan."""
         start, count = map(int, self.fs.cat_file(self / _PLAN).split())
         at, size = start, self.size()
         for piece in self.pieces(count):
@@ -147,13 +183,13 @@ class Stage:
             elif size <= start or (self._is_disk and piece.startswith(found)):
                 if size > start:
                     os.truncate(self.path, start)
-                self.fs.rm_file(self / _PLAN)
-                return
+                return None
             else:
-                return self.note(_SPOILT)
-        self.note(_DONE)
+                return _SPOILT
+        return _DONE
 
-    def clear(self) -> None:
+    def clear(self, count: int = 0) -> None:
+        """`count` parts are removed by name, if objects may not be listed."""
         if self._is_disk and not os.path.isdir(self._folder):
             return leave(self._home)
         with self.locked():
@@ -165,8 +201,12 @@ class Stage:
                     os.rename(self._folder, gone := f"{self._folder}-cleared")
                     shutil.rmtree(gone, ignore_errors=True)
             else:
+                try:
+                    paths = self.fs.find(self._folder)
+                except PermissionError:
+                    paths = [self / number for number in range(count)]
                 with suppress(FileNotFoundError, PermissionError):
-                    self.fs.rm(self.fs.find(self._folder))
+                    _remove_objects(self.fs, paths)
 
     @contextmanager
     def locked(self) -> Iterator[None]:
@@ -197,6 +237,19 @@ def _is_at(file: Any, path: str) -> bool:
         return False
 
 
-def clear(fs: Any, paths: list[str], token: str) -> None:
+def _remove_objects(fs: Any, paths: list[str]) -> None:
+    """Not with `rm`, which takes a name with brackets for a pattern."""
+    if not is_s3(fs):
+        for path in paths:
+            fs.rm_file(path)
+        return
+    for at in range(0, len(paths), _MOST_REMOVED):
+        keys = [{"Key": fs.split_path(path)[1]} for path in paths[at : at + _MOST_REMOVED]]
+        bucket = fs.split_path(paths[at])[0]
+        fs.call_s3("delete_objects", Bucket=bucket, Delete={"Objects": keys, "Quiet": True})
+    fs.invalidate_cache()
+
+
+def clear(fs: Any, paths: list[str], token: str, count: int = 0) -> None:
     for path in paths:
-        Stage(fs, path, token).clear()
+        Stage(fs, path, token).clear(count)
