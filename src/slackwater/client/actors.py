@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import os
-import threading
 from collections.abc import Callable, Generator, Hashable, Iterator
 from contextlib import contextmanager
 from functools import partial
@@ -13,23 +12,21 @@ from dask.utils import funcname
 from msgspec.structs import replace
 
 from slackwater.client import work
+from slackwater.client.actor_calls import LOSSES, Call
 from slackwater.client.arguments import Timeout
 from slackwater.client.connection import Connection
-from slackwater.client.errors import DataLost, KilledWorker
+from slackwater.client.errors import DataLost
 from slackwater.client.futures import Future, _from_reference
 from slackwater.client.naming import unique_token
 from slackwater.client.remote import Remote
 from slackwater.client.session.outgoing import UNNUMBERED
-from slackwater.protocol.clients import Contain, Detach, Options
+from slackwater.protocol.clients import Contain, Options
 from slackwater.serialization import unpack_exception
 
 T = TypeVar("T")
 
 _MAKE, _HANDLE, _CALL = (Remote(f"slackwater.task.actors:{e}") for e in ("make", "handle", "call"))
 _ONCE, _AS_CALL = Options(once=True), Options(once=True, is_call=True)
-
-_calling = threading.RLock()
-_latest: dict[tuple[int, int], Future[Any]] = {}  # unfinished calls, by session and actor
 
 
 def start(
@@ -85,17 +82,12 @@ class Actor:
 
     def _call(self, name: str, is_method: bool, /, *args: Any, **kwargs: Any) -> ActorFuture[Any]:
         home = self._home
-        line = home.session.number, home.id
-        with _calling:
-            before = _latest.get(line)
-            arguments = home, None if before is None or before.done() else before, name, is_method
-            call = f"{name}-{unique_token()}", (*arguments, *args), kwargs
-            (future,) = work.submit_calls(home.client, _CALL, [call], _AS_CALL)
-            future.session.send(Detach(UNNUMBERED, [future.id]))  # it runs though it is dropped
-            _latest[line] = future
-            for ended in [each for each, its in _latest.items() if its.done()]:
-                del _latest[ended]
-        return ActorFuture(future, home.key)
+
+        def submit(before: Future[Any] | None) -> Future[Any]:
+            call = f"{name}-{unique_token()}", (home, before, name, is_method, *args), kwargs
+            return work.submit_calls(home.client, _CALL, [call], _AS_CALL)[0]
+
+        return home.client.actor_calls.make(home, submit, ActorFuture)  # type: ignore[no-any-return]
 
     def __reduce__(self) -> Any:
         return Actor, (self._home, self._kind, self._methods)
@@ -108,8 +100,8 @@ class Actor:
 
 
 class ActorFuture(Generic[T]):
-    def __init__(self, future: Future[Any], actor: Hashable) -> None:
-        self._future, self._actor = future, actor
+    def __init__(self, call: Call) -> None:
+        self._call, self._future, self._actor = call, call.future, call.line.actor
 
     def done(self) -> bool:
         return self._future.done()
@@ -134,7 +126,10 @@ class ActorFuture(Generic[T]):
     def _naming_loss(self) -> Iterator[None]:
         try:
             yield
-        except (DataLost, KilledWorker) as error:
+        except BaseException as error:
+            self._call.hear(error)
+            if not isinstance(error, LOSSES):
+                raise
             text = f"a call of the actor {self._actor} failed: it is lost, or an argument is"
             raise DataLost(f"{text}. A lost actor is never made again, so start another") from error
 

@@ -15,6 +15,7 @@ from typing import Any, ClassVar, Self
 import dask
 
 from slackwater.client import defaults
+from slackwater.client.actor_calls import ActorCalls
 from slackwater.client.arguments import Timeout, refuse, seconds
 from slackwater.client.asynchronous import MaybeAsynchronous, in_thread, outcome, start_thread
 from slackwater.client.futures import futures_of, usable
@@ -116,6 +117,7 @@ class Connection(MaybeAsynchronous):
         self.cluster: Any = None
         self._uploaded: dict[str, str] = {}  # a token of each file's contents, by its name
         self.kits = Kits(inherits=isinstance(address, str))
+        self.actor_calls = ActorCalls()
         self._callbacks = ThreadPoolExecutor(1, "slackwater-callbacks")
         self._for_coroutines = bool(asynchronous)
         connect = partial(self._connect, address, token, set_as_default, kwargs)
@@ -239,14 +241,17 @@ class Connection(MaybeAsynchronous):
                 function(*args)
 
     def close(self, timeout: Timeout = None) -> None:
-        """Releases this client's work and stops a cluster that it started, within seconds."""
+        """Releases this client's work and stops a cluster that it started, within seconds.
+
+        First it waits, for up to `timeout`, until the scheduler has all of its calls of actors.
+        """
         if self._for_coroutines and self._connecting.exception():
             return
         defaults.remove(self)
-        try:
-            self._before_closing()
-        finally:
-            self._close()
+        with contextlib.ExitStack() as later:
+            later.callback(self._close)
+            later.callback(self._before_closing)
+            self.actor_calls.close(seconds(timeout))
 
     def _before_closing(self) -> None:
         """Raises what the user must hear before they go."""

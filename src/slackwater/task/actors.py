@@ -48,5 +48,5 @@ def call(home: Home, _: object, name: str, is_method: bool, /, *args: Any, **kwa
     try:
         found = getattr(home.instance, name)
         return awaited(found(*args, **kwargs)) if is_method else found, None
-    except Exception as error:
+    except BaseException as error:  # such as CancelledError, which must not fail the later calls
         return None, (pack_exception(error), repr(error))

@@ -150,6 +150,9 @@ class Session:
         self.send(change, uploads, reply)
         reply.result()
 
+    def has_acknowledged(self, change: Change) -> bool:
+        return UNNUMBERED < change.seq <= self._acknowledged
+
     def want(self, outputs: Sequence[tuple[Hashable, int]]) -> list[Lease]:
         """Holds keys that something else is keeping alive."""
         ids = [id for _, id in outputs]
