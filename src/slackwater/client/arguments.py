@@ -4,13 +4,14 @@ from __future__ import annotations
 
 import operator
 import warnings
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Hashable, Iterable, Mapping
 from datetime import timedelta
 from typing import Any
 
+from dask.base import get_annotations
 from dask.utils import parse_timedelta
 
-from slackwater.graph.annotations import resource_amounts
+from slackwater.graph.annotations import resource_amounts, warn_of_slips
 from slackwater.protocol.clients import Options
 from slackwater.unsupported import ARGUMENTS
 
@@ -84,6 +85,30 @@ def whole_number(name: str, value: Any, least: int, most: int = MAX_PRIORITY) ->
     if not least <= number <= most:
         raise ValueError(f"{name} must be from {least} to {most}, not {number}")
     return number
+
+
+class CallOptions:
+    """Those of `submit` or `map`. Where one is not given, `dask.annotate` has its say."""
+
+    def __init__(self, **given: Any) -> None:
+        annotations = get_annotations()
+        warn_of_slips(annotations)
+        self._values: dict[str, Any] = {
+            name: annotations.get(name) if given.get(name) is None else given[name]
+            for name in ("workers", "allow_other_workers", "retries", "priority", "resources")
+        }
+        self._by_key = [
+            name
+            for name, value in self._values.items()
+            if callable(value) and given.get(name) is None
+        ]
+        self._common = task_options(**self._values | dict.fromkeys(self._by_key))
+
+    def of(self, key: Hashable) -> Options | None:
+        """An annotation may be a function of the key."""
+        if not self._by_key:
+            return self._common
+        return task_options(**self._values | {e: self._values[e](key) for e in self._by_key})
 
 
 def task_options(

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import itertools
 from collections.abc import Callable, Hashable, Iterable, Iterator
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any, TypeVar
 
 from dask.utils import funcname
@@ -13,10 +13,10 @@ from msgspec.structs import replace
 from slackwater.client import actors, work
 from slackwater.client.arguments import (
     CALL_ARGUMENTS,
+    CallOptions,
     Resources,
     Workers,
     refuse,
-    task_options,
     whole_number,
     worker_names,
 )
@@ -27,7 +27,6 @@ from slackwater.client.gangs import Gangs, new_gang
 from slackwater.client.naming import call_token, shared_token, token_of, unique_token
 from slackwater.dask_compat.lifetimes import current_lifetime
 from slackwater.dask_compat.marks import current_mark
-from slackwater.graph.annotations import resource_amounts
 from slackwater.protocol.clients import Options
 from slackwater.serialization.class_news import Bulletin, already_read
 from slackwater.system.collector import collector_paused
@@ -57,16 +56,19 @@ class Calling(Connection):
         """
         is_actor = any([kwargs.pop("actor", False), kwargs.pop("actors", False)])
         _check_call("submit", func, kwargs, workers, allow_other_workers)
-        options = task_options(workers, allow_other_workers, retries, priority, resources)
+        if is_actor and retries is None:
+            retries = 0  # it is made only once, whatever is annotated
+        given = _options(workers, allow_other_workers, retries, priority, resources)
         if is_actor:
+            options = given.of(funcname(func) if key is None else key)
             return actors.start(self, func, args, kwargs, key, options)
-        options = _with_cache(options, pure)
-        if options is not None and options.workers:
-            options = self._gangs.options_for(func, kwargs, options)
         reading = already_read.set(set())
         try:
             if key is None:
                 key = next(self._call_keys(funcname(func), func, [args], kwargs, pure))
+            options = _with_cache(given.of(key), pure)
+            if options is not None and options.workers:
+                options = self._gangs.options_for(func, kwargs, options)
             return work.submit_calls(self, func, [(key, args, kwargs)], options)[0]
         finally:
             already_read.reset(reading)
@@ -90,8 +92,7 @@ class Calling(Connection):
         _check_call("map", func, kwargs, workers, allow_other_workers)
         if not iterables:
             raise TypeError("map needs at least one iterable")
-        options = task_options(workers, allow_other_workers, retries, priority, resources)
-        options = _with_cache(options, pure)
+        given = _options(workers, allow_other_workers, retries, priority, resources)
         rows = list(zip(*iterables, strict=False))
         if key is None or isinstance(key, str):
             keys = list(self._call_keys(key or funcname(func), func, rows, kwargs, pure))
@@ -99,7 +100,12 @@ class Calling(Connection):
             raise ValueError(f"map was given {len(keys)} keys for {len(rows)} calls")
         calls = list(zip(keys, rows, itertools.repeat(kwargs)))
         step = whole_number("batch_size", batch_size or len(calls) or 1, 1)
-        parts = ((calls[start : start + step], options) for start in range(0, len(calls), step))
+        runs = [(own, [*run]) for own, run in itertools.groupby(calls, lambda e: given.of(e[0]))]
+        parts = (
+            (run[start : start + step], _with_cache(options, pure))
+            for options, run in runs
+            for start in range(0, len(run), step)
+        )
         with collector_paused():
             return work.submit_map(self, func, parts)
 
@@ -118,15 +124,15 @@ class Calling(Connection):
         """
         _check_call("map_together", func, kwargs, None, False)
         rows = list(zip(*iterables, strict=False))
-        places = [[]] * len(rows) if workers is None else [[w] for w in worker_names(workers)]
+        places = [None] * len(rows) if workers is None else [[w] for w in worker_names(workers)]
         if len(places) != len(rows):
             raise ValueError(f"map_together was given {len(places)} workers for {len(rows)} calls")
         keys = self._call_keys(funcname(func), func, rows, kwargs, pure=False)
-        gang, amounts = new_gang(len(rows)), resource_amounts(resources or {})
-        parts = (
-            ([(key, row, kwargs)], Options(workers=place, gang=gang, resources=amounts))
-            for key, row, place in zip(keys, rows, places, strict=True)
-        )
+        gang, parts = new_gang(len(rows)), []
+        for key, row, place in zip(keys, rows, places, strict=True):
+            own = {"workers": place, "allow_other_workers": False, "resources": resources}
+            options = CallOptions(**own, retries=0).of(key) or Options()
+            parts.append(([(key, row, kwargs)], replace(options, gang=gang)))
         return work.submit_map(self, func, parts)
 
     def get_executor(
@@ -141,11 +147,12 @@ class Calling(Connection):
     ) -> ClientExecutor:
         """A concurrent.futures.Executor that runs calls on this cluster."""
         refuse("get_executor", unsupported)
-        options = task_options(workers, allow_other_workers, retries, 0, resources)
+        given = partial(_options, workers, allow_other_workers, retries, 0, resources)
+        given()  # so that a wrong one raises here
 
         def submit(func: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Future[Any]:
             key = next(self._call_keys(funcname(func), func, [args], kwargs, pure))
-            own = _with_cache(options, pure)
+            own = _with_cache(given().of(key), pure)
             return work.submit_calls(self, func, [(key, args, kwargs)], own)[0]
 
         return ClientExecutor(submit)
@@ -183,6 +190,18 @@ class Calling(Connection):
     @cached_property
     def _gangs(self) -> Gangs:
         return Gangs()
+
+
+def _options(
+    workers: Workers, is_loose: bool, retries: int | None, priority: int, resources: Resources
+) -> CallOptions:
+    return CallOptions(
+        workers=workers,
+        allow_other_workers=is_loose or None,
+        retries=retries,
+        priority=priority or None,
+        resources=resources,
+    )
 
 
 def _with_cache(options: Options | None, pure: bool) -> Options | None:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import warnings
-from collections.abc import Hashable, Mapping
+from collections.abc import Hashable, Iterable, Mapping
 from difflib import get_close_matches
 from numbers import Real
 from typing import Any
@@ -29,12 +29,7 @@ def assign_options(
     by_key: Mapping[str, Mapping[Hashable, Any]],
 ) -> tuple[list[Options | None], Numbers | None]:
     """Returns the distinct options and, if there are several, each node's index among them."""
-    for name in {*everywhere, *by_key}.difference(SUPPORTED, marks.ANNOTATIONS):
-        # Dask lets anyone annotate for their own purposes, so only a likely slip is pointed out.
-        for meant in get_close_matches(str(name), SUPPORTED + marks.ANNOTATIONS, n=1, cutoff=0.75):
-            warnings.warn(
-                f"the annotation {name!r} has no effect; is {meant!r} meant?", stacklevel=2
-            )
+    warn_of_slips({*everywhere, *by_key})
     everywhere = {name: everywhere[name] for name in SUPPORTED if name in everywhere}
     by_key = {name: by_key[name] for name in SUPPORTED if name in by_key}
     given = {name: value for name, value in everywhere.items() if value is not None}
@@ -60,6 +55,15 @@ def assign_options(
         if kind == len(choices):
             choices.append(options)
     return choices, kinds
+
+
+def warn_of_slips(names: Iterable[str]) -> None:
+    """Dask lets anyone annotate for their own purposes, so only a likely slip is pointed out."""
+    for name in set(names).difference(SUPPORTED, marks.ANNOTATIONS):
+        for meant in get_close_matches(str(name), SUPPORTED + marks.ANNOTATIONS, n=1, cutoff=0.75):
+            warnings.warn(
+                f"the annotation {name!r} has no effect; is {meant!r} meant?", stacklevel=3
+            )
 
 
 def resource_amounts(given: Any) -> dict[str, float]:
