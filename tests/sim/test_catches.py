@@ -201,7 +201,10 @@ RULES = {
         "rule 1",
     ),
     "2: held results are undone": ([(Generations, "_is_too_late", nothing)], "rule 2: .* undone"),
-    "2: small ones have one copy": ([(View, "newly_held", lambda *_: ())], "on one machine"),
+    "2: small ones have one copy": (
+        [(View, "newly_held", lambda *_: ()), (View, "alone", lambda *_: ())],
+        "on one machine",
+    ),
     "3: peers renew no lease": ([(Leasing, "extend", nothing)], "rule 3"),
     "3: peers are not told": ([(Juries, "is_fenced", always)], "had started elsewhere"),
     "3: a held run is trusted": ([(Slot, "end_if_overheld", nothing)], "download.* wrong value"),

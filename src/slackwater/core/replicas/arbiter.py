@@ -6,6 +6,7 @@ own copy's bytes, after the drop was proposed, and is still live and on record.
 
 from __future__ import annotations
 
+import operator
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -90,6 +91,7 @@ class Arbiter:
             or len(target.asked) >= MOST_ASKED
             or cluster.now - target.declined_at < DECLINE_SECONDS
             or (instead_of is not None and instead_of in coming.values())
+            or (instead_of is not None and not self.keeps_apart(result, instead_of, target))
             or (not to_disk and target.load + result.size / max(target.health.room, 1) > 1)
         ):
             return False
@@ -100,6 +102,17 @@ class Arbiter:
         cluster.tell(target, order)
         cluster.note("add", result, target, reason)
         return True
+
+    def keeps_apart(self, result: Result, source: Worker, target: Worker) -> bool:
+        """Whether a move leaves copies that were in several zones or machines in several still."""
+        leaving = self.dropping.get(result.key, ())
+        holders = [each for each in result.holders or () if each not in leaving]
+        if len(holders) < 2:
+            return True
+        spread = self.cluster.domains.spread
+        before = spread(each for each in holders if each is not target)
+        after = spread([target, *(each for each in holders if each is not source)])
+        return all(map(operator.le, before, after))
 
     def cannot_spill(self, worker: Worker) -> bool:
         """A worker itself forgets its disk's failure as soon as it has nothing to write."""
@@ -116,7 +129,7 @@ class Arbiter:
             del self.coming[key]
         if (result := worker.held.get(key)) is None:
             worker.declined_at = self.cluster.now
-        elif relieved is not None:
+        elif relieved is not None and self.keeps_apart(result, relieved, worker):
             self.drop(result, relieved, f"it moved to {worker.name}")
 
     def drop(self, result: Result, worker: Worker, reason: str) -> bool:

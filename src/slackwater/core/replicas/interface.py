@@ -10,7 +10,13 @@ from operator import attrgetter
 
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.checkpoints import Checkpoints
-from slackwater.core.replicas.exposure import Exposure, exchange_of, feeds_another, of_blocks
+from slackwater.core.replicas.exposure import (
+    Exposure,
+    exchange_of,
+    feeds_another,
+    is_safe,
+    of_blocks,
+)
 from slackwater.core.state import records
 from slackwater.core.state.cluster import Cluster, is_held_by_user
 from slackwater.core.state.records import Worker
@@ -208,6 +214,7 @@ class View:
         arbiter: Arbiter,
         checkpoints: Checkpoints,
         changed: Iterable[records.Result],
+        again: Iterable[records.Result] = (),
     ) -> None:
         self.now = cluster.now
         self.network_rate = cluster.network_rate
@@ -220,7 +227,7 @@ class View:
         self._cluster = cluster
         self._arbiter = arbiter
         self._checkpoints = checkpoints
-        self._changed = changed
+        self._changed, self._again = changed, again
         self._blocks: dict[records.Group, Exposure | None] = {}
 
     @cached_property
@@ -284,6 +291,10 @@ class View:
     def new_blocks(self) -> Iterator[Result]:
         """Those of `changed` that are blocks. After a loss, that is all that are in one domain."""
         return self._existing(filter(exchange_of, self._changed))
+
+    def alone(self) -> Iterator[Result]:
+        """Results in one domain that may be worth a second copy. Each comes up again and again."""
+        return self._existing(each for each in self._again if not is_safe(each))
 
     def hot(self) -> Iterator[Result]:
         """Results that many tasks take, newest first."""

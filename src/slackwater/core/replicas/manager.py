@@ -6,6 +6,7 @@ import operator
 from collections.abc import Callable
 from functools import partial
 from itertools import islice
+from math import ceil
 
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.checkpoints import Checkpoints
@@ -21,9 +22,12 @@ from slackwater.core.replicas.interface import (
     Store,
     View,
 )
+from slackwater.core.replicas.rounds import Rounds
 from slackwater.core.replicas.tuning import (
+    COSTLY_SECONDS,
+    LEAST_SHARE,
+    MOST_AT_STAKE,
     MOST_CHANGED,
-    MOST_NEWLY_HELD,
     MOST_SUGGESTIONS,
     SUSPENDED_SECONDS,
 )
@@ -36,16 +40,6 @@ from slackwater.protocol.workers import Keep, Offer
 Guard = Callable[[Callable[[], None]], None]
 # A result, its source and target, the reason, and whether the target may spill for it.
 _Decision = tuple[records.Result, Worker | None, Worker | None, str, bool] | Checkpoint | Store
-
-
-def _latest(unseen: list[records.Result], guards_blocks: bool) -> list[records.Result]:
-    """As many as one cycle has time for."""
-    latest = unseen[-MOST_CHANGED:]
-    if len(latest) > MOST_NEWLY_HELD:
-        dear = [at for at, e in enumerate(latest) if e.holds or (guards_blocks and exchange_of(e))]
-        if len(dear) > MOST_NEWLY_HELD:
-            return latest[dear[-MOST_NEWLY_HELD] :]
-    return latest
 
 
 class Manager:
@@ -66,6 +60,8 @@ class Manager:
         self._guard = guard
         self._suspended: dict[int, float] = {}
         self._unseen: dict[int, list[records.Result]] = {}  # by each policy, the latest last
+        self._shares: dict[int, float] = {}  # of a cycle's results, that each has time for
+        self._rounds = Rounds(cluster)
 
     @property
     def has_news(self) -> bool:
@@ -74,14 +70,20 @@ class Manager:
     def cycle(self) -> None:
         arbiter, changed = self._arbiter, list(self.changed)
         changed += self.checkpoints.advance(changed)
-        view = View(self._cluster, arbiter, self.checkpoints, shown := list[records.Result]())
+        shown, some = list[records.Result](), self._rounds.next_slice() if self.policies else []
+        again = [some[at] for at in self._dear(some, guards_blocks=False)]
+        view = View(self._cluster, arbiter, self.checkpoints, shown, again)
         self.changed.clear()
         self._add_unseen([each for each in changed if each.ready])
         for policy in self._available():
             decisions: list[_Decision] = []
-            shown[:] = _latest(unseen := self._unseen[id(policy)], view.losses > 1)
+            unseen, share = self._unseen[id(policy)], self._shares.get(id(policy), 1.0)
+            shown[:] = self._latest(unseen, view.losses > 1, share)
             if self._contain(policy, partial(self._ask, policy, view, decisions)):
                 del unseen[len(unseen) - len(shown) :]
+                self._shares[id(policy)] = min(share + LEAST_SHARE, 1.0)
+            else:  # or it might overrun in the same way for ever
+                self._shares[id(policy)] = max(share / 4, LEAST_SHARE)
             for decision in decisions:
                 if isinstance(decision, Checkpoint):
                     self.checkpoints.begin(decision.exposure, decision.reason)
@@ -99,6 +101,27 @@ class Manager:
                     )
                 elif source is not None:
                     arbiter.drop(record, source, reason)
+
+    def _latest(
+        self, unseen: list[records.Result], guards_blocks: bool, share: float
+    ) -> list[records.Result]:
+        """As many as one cycle has time for, or a share of that."""
+        latest, most = unseen[-ceil(share * MOST_CHANGED) :], ceil(share * MOST_AT_STAKE)
+        if len(latest) > most and len(dear := self._dear(latest, guards_blocks)) > most:
+            return latest[dear[-most] :]
+        return latest
+
+    def _dear(self, results: list[records.Result], guards_blocks: bool) -> list[int]:
+        """The positions of those that `Safeguard` looks at closely."""
+        kept = self._cluster.checkpointed
+        return [
+            at
+            for at, each in enumerate(results)
+            if each.holds
+            or each.group.seconds >= COSTLY_SECONDS
+            or each in kept
+            or (guards_blocks and exchange_of(each))
+        ]
 
     def _add_unseen(self, changed: list[records.Result]) -> None:
         """None that still exists is dropped, however far behind a policy is."""

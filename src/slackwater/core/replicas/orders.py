@@ -159,7 +159,8 @@ class Orders:
                 movable = not result.hot and (only is None or result in only)
                 if movable and result.size <= 2 * excess[source] and result.key in source.held:
                     lack, at, target = neediest[0]
-                    if excess[source] - lack > result.size and result.key not in target.held:
+                    helps = excess[source] - lack > result.size and result.key not in target.held
+                    if helps and arbiter.keeps_apart(result, source, target):
                         excess[source] -= result.size
                         heapreplace(neediest, (lack + result.size, at, target))
                         moves.append((result, source, target))

@@ -160,6 +160,7 @@ class Safeguard(Policy):
             (each for each in view.changed(COSTLY_SECONDS) if _stake(each, view)),
             view.newly_held(SMALL_HELD_BYTES),
             view.newly_checkpointed(),
+            (each for each in view.alone() if not each.block and _stake(each, view)),
             (e for e in view.new_blocks() if _block_stake(e, view)) if view.losses > 1 else (),
         )
         for result in new:

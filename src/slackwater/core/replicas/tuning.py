@@ -25,7 +25,11 @@ SENDERS_COMPARED = 8  # of the newest holders, which have had least to send
 
 MOST_SUGGESTIONS = 2_000  # from one policy in one cycle
 MOST_CHANGED = 20_000  # results that are shown as new in one cycle; the latest go first
-MOST_NEWLY_HELD = 4_000  # of those, as each costs `Safeguard` far more than one that it passes over
+MOST_AT_STAKE = 4_000  # of those, as each costs `Safeguard` far more than one that it passes over
+LEAST_SHARE = (
+    0.005  # of both, for a policy that keeps overrunning; it gains as much with each cycle
+)
+ROUND_SLICE, ROUND_REST_SECONDS = 1_000, 5.0  # of all copies, in one cycle; and between rounds
 SUSPENDED_SECONDS = 5.0  # for which a policy that raised or overran is left out
 HOT_RESULTS = 32  # looked at in one cycle
 GUARDED_AT_ONCE = 512  # results that may want a second copy, looked at in one cycle

@@ -19,6 +19,7 @@ class Domains:
 
     def __init__(self, workers: dict[str, Worker]) -> None:
         self.zones: Counter[str] = Counter()  # workers, in each that is named
+        self.regroupings = 0  # times that a zone has become a domain, or stopped being one
         self._workers = workers
         self._counts: Counter[str] = Counter()
         self._apart: set[str] = set()  # the zones that are domains
@@ -46,6 +47,12 @@ class Domains:
         """What the copies that a user asks for must leave: its zone, however large that is."""
         return _named(worker.zone) if worker.zone and self.has_zones else worker.host
 
+    def spread(self, workers: Iterable[Worker]) -> tuple[bool, bool]:
+        """Whether they are in several zones, where there are several, and on several machines."""
+        places = [(self.widest(each), each.host) for each in workers]
+        zones, hosts = ({place[at] for place in places} for at in (0, 1))
+        return len(zones) > 1, len(hosts) > 1
+
     def _place(self, worker: Worker) -> None:
         worker.domain = _named(worker.zone) if worker.zone in self._apart else worker.host
         self._counts[worker.domain] += 1
@@ -54,6 +61,7 @@ class Domains:
         most = DOMINANT_SHARE * len(self._workers) if self.has_zones else 0
         if (apart := {zone for zone, count in self.zones.items() if count <= most}) != self._apart:
             self._apart = apart
+            self.regroupings += 1
             self._counts.clear()
             for worker in self._workers.values():
                 self._place(worker)

@@ -143,6 +143,7 @@ class StoredKeys(Struct, array_like=True):
     ended: list[str] = field(default_factory=list)  # digests of former ones
     outliving: dict[int, list[str]] = field(default_factory=dict)  # made from those, by ticket
     kept: dict[str, list[str]] = field(default_factory=dict)  # an environment's only users
+    barred: list[int] = field(default_factory=list)  # sessions, whose tasks' tokens were revoked
 
 
 class StoredItem(Struct, array_like=True):

@@ -63,6 +63,19 @@ class Access:
                 return self._keep(name, users)
         raise NotImplementedError(question)
 
+    def bar_revoked(self) -> None:
+        """Before a user gets a token, which must not revive those that their tasks had."""
+        stored, sessions = self._keys.stored, self._sessions()
+        barred = [n for n, each in sessions.items() if each.is_revoked or n in stored.barred]
+        if barred != stored.barred:
+            self._commit(replace(stored, barred=barred))
+
+    def _sessions(self) -> dict[int, Session]:
+        """Those whose tasks have tokens, in order."""
+        departed = (job.session for job in self._cluster.jobs.values() if job.live)
+        found = {each.number: each for each in (*self._cluster.sessions.values(), *departed)}
+        return dict(sorted(found.items()))
+
     def _change(self, token: str) -> None:
         keys = self._keys
         if not is_operators(token):
@@ -92,8 +105,7 @@ class Access:
                     f"{what.format(listed)} still depend on the former token. Try again later, "
                     "or give --force to lock them out"
                 )
-        sessions = {*cluster.sessions, *(e.session.number for e in cluster.jobs.values() if e.live)}
-        self._commit(keys.without_former(self._durable.tickets, sorted(sessions)))
+        self._commit(keys.without_former(self._durable.tickets, self._sessions()))
         cluster.history.after_disk(self._announce)
         self._held.clear()
         return True

@@ -79,7 +79,7 @@ class Clients:
 
     def accepts(self, ticket: int) -> bool:
         if parent := self._parent(ticket):
-            return not parent.is_revoked or bool(parent.tasks)  # which others still want
+            return not (parent.is_revoked or parent.number in self._durable.keys.stored.barred)
         return not ticket or (ticket in self._durable.tickets and not self.is_suspended(ticket))
 
     def still_accepts(self, ticket: int, token: str) -> bool:
@@ -206,9 +206,10 @@ class Clients:
             self.end(session, for_good=True)
 
     def revoked(self) -> list[Session]:
-        """A task's client lasts while its parent or its parent's tasks do, or it holds a lock."""
+        """A task's client lasts while its parent or its parent's tasks do, or it holds a lock.
+        But none outlasts its user's token."""
         sessions = self._cluster.sessions.values()
-        return [each for each in sessions if each.is_revoked and each not in self._in_tasks] or [
+        return [each for each in sessions if each.is_revoked] or [
             session
             for session, each in self._connections.items()
             if not (

@@ -449,6 +449,8 @@ class Questions:
         )
         if 0 < (most := stored.max_slots) < stored.min_slots:
             raise OrderFailed(f"min_slots ({stored.min_slots}) can't be above max_slots ({most})")
+        if stored.ticket and not had_token:
+            self.access.bar_revoked()
         self._names.set_user(user, stored)
         return had_token
 

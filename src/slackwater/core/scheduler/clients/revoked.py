@@ -1,4 +1,4 @@
-"""Stops the work that a revoked user has left in their own variables and queues."""
+"""Ends a revoked user's actors, and the work that they have left in their variables and queues."""
 
 from __future__ import annotations
 
@@ -6,6 +6,7 @@ from collections import Counter
 
 from slackwater.core.scheduler.durable.shared import Shared
 from slackwater.core.scheduler.engine import Engine
+from slackwater.core.state.records import Result, Session
 from slackwater.protocol.base import Cause, Failure
 
 LOOK_SECONDS = 1.0
@@ -19,15 +20,33 @@ class RevokedWork:
         self._lifecycle = engine.lifecycle
         self._shared = shared
         self._looked = self._cluster.now
+        self._without_actors: set[Session] = set()
 
     def cycle(self) -> None:
         cluster = self._cluster
         if cluster.recovering or cluster.now < self._looked + LOOK_SECONDS:
             return
         self._looked = cluster.now
-        jobs = cluster.jobs.values()
-        for user in sorted({j.session.user for j in jobs if j.active and j.session.is_revoked}):
+        jobs = [each for each in cluster.jobs.values() if each.live and each.session.is_revoked]
+        for user in sorted({each.session.user for each in jobs if each.active}):
             self._stop(user)
+        revoked = {each.session for each in jobs}
+        if not revoked <= self._without_actors:
+            self._end_actors(revoked)
+        self._without_actors = revoked
+
+    def _end_actors(self, sessions: set[Session]) -> None:
+        """Whoever holds one, it is a process that goes on running that user's code."""
+        alone = [
+            each for each in self._cluster.tasks.values() if each.options and each.options.alone
+        ]
+        for task in alone:
+            if task.group.session in sessions:
+                self._cancel(task.result)
+
+    def _cancel(self, result: Result) -> None:
+        user = result.group.session.user
+        self._lifecycle.cancel(result, Failure(Cause.CANCELLED, f"{user}'s token was revoked"))
 
     def _stop(self, user: str) -> None:
         items = self._shared.items.values()
@@ -37,5 +56,4 @@ class RevokedWork:
             is_theirs = session.user == user and session.is_revoked
             is_unfinished = task.active and not task.made
             if is_theirs and is_unfinished and all(r.refs == holds[r.key] for r in task.results):
-                revoked = Failure(Cause.CANCELLED, f"{user}'s token was revoked")
-                self._lifecycle.cancel(result, revoked)
+                self._cancel(result)

@@ -11,6 +11,7 @@ from itertools import chain, islice
 
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.exposure import exchange_of
+from slackwater.core.replicas.rounds import slice_of
 from slackwater.core.scheduler.storing.deposits import Deposits, can_be_stored
 from slackwater.core.scheduler.storing.last_copies import LastCopies
 from slackwater.core.scheduler.storing.rows import Rows
@@ -62,6 +63,9 @@ class Storing:
         self._rests_until = 0.0
         self._unstored = 0  # published results, as of the last round
         self._full: list[Worker] = []
+        # How far each worker's results have been searched in vain, while it is full or leaving.
+        self._searched: dict[Worker, int] = {}
+        self._asked: dict[Worker, tuple[int, int]] = {}  # where to go on, and how many were in vain
 
     def lead(self, instance: int) -> None:
         self.rows.lead(instance)
@@ -98,8 +102,14 @@ class Storing:
         """Whether a worker that is leaving has more to give it."""
         if not (self.is_on and self.deposits.is_working(worker)):
             return False
-        some = islice(worker.held.values(), SLICE)
-        return any(can_be_stored(r) or self.last_copies.may_go(r) for r in some)
+        start, in_vain = self._asked.get(worker, (0, 0))
+        start = start if start < len(worker.held) and len(worker.held) > SLICE else 0
+        some = slice_of(worker, start, SLICE)
+        if any(can_be_stored(r) or self.last_copies.may_go(r) for r in some):
+            self._asked[worker] = start, 0
+            return True
+        self._asked[worker] = start + SLICE, in_vain + len(some)
+        return in_vain + len(some) < len(worker.held)
 
     def take(self, result: Result, worker: Worker, reason: str) -> None:
         """No other worker takes this from one that is leaving."""
@@ -178,6 +188,8 @@ class Storing:
         lately = self._cluster.now - UNSERVED_SECONDS
         self._objects.unserved = {n: at for n, at in self._objects.unserved.items() if at > lately}
         self._full = [each for each in self._cluster.workers.values() if self._excess(each) > 0]
+        self._searched = {each: self._searched.get(each, 0) for each in self._full}
+        self._asked = {each: at for each, at in self._asked.items() if each.alive}
         if self.upkeep.error or self.deposits.errors():
             self.upkeep.prepare()
 
@@ -244,16 +256,17 @@ class Storing:
         return worker.stored - int(self._fullness * worker.capacity)
 
     def _relieve(self, worker: Worker) -> bool:
-        """Moves its oldest results that no task there takes. False if there are none to move."""
+        """Moves its oldest results that no task there takes. False once it has found none."""
         cluster, deposits = self._cluster, self.deposits
-        excess = self._excess(worker) - deposits.leaving(worker)
+        excess, start = self._excess(worker) - deposits.leaving(worker), self._searched[worker]
+        searches_on = False
         if excess > 0 and deposits.has_turn(worker):
             # Or else a block would be fetched back at once.
             is_crowded = cluster.stored > FULL_WHEN_PRESSED * cluster.capacity
             tasks = worker.assigned.values()
             taken = {dep for task in tasks for dep in task.deps[:SLICE]}
-            large = (each for each in worker.held.values() if each.size >= LEAST_MOVED)
-            for result in islice(large, SLICE):
+            leaving, some = deposits.leaving(worker), slice_of(worker, start, 4 * SLICE)
+            for result in (each for each in some if each.size >= LEAST_MOVED):
                 if excess <= 0 or not deposits.has_turn(worker):
                     break
                 is_tied = result in taken or result.key in cluster.requested_copies
@@ -262,6 +275,9 @@ class Storing:
                     continue
                 if deposits.begin(result, worker, "that worker is nearly full", drops=True):
                     excess -= result.size
+            if deposits.leaving(worker) == leaving:
+                searches_on = start + len(some) < len(worker.held)
+                self._searched[worker] = start + len(some) if searches_on else 0
         if deposits.makes_room(worker):
             self._objects.relieved_at = cluster.now
-        return deposits.leaving(worker) > 0
+        return searches_on or deposits.leaving(worker) > 0

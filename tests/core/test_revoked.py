@@ -1,0 +1,41 @@
+"""Nothing that a revoked user has left behind keeps their rights."""
+
+import pytest
+
+from slackwater.core.scheduler.base import events
+from slackwater.protocol import clients
+from slackwater.protocol.base import TASK_TICKET, Rejected
+from slackwater.protocol.coordination import Process
+from tests.core.desk import Desk
+from tests.core.test_rights import ANN, made, people
+
+
+@pytest.mark.parametrize("is_finished", [False, True])
+@pytest.mark.parametrize("is_added_again", [False, True])
+def test_a_dataset_keeps_no_token_of_her_tasks_alive(is_finished, is_added_again):
+    (desk := Desk()).worker("w")
+    operator, ann, _ = people(desk)
+    key = made(desk, ann, 8) if is_finished else ann.submit()
+    ann.change(clients.Publish, "table", [key], b"", False)
+    hello = clients.ClientHello(5, "ann", process=Process("w", 7, 0))
+    desk.handle(events.ClientSpoke("in a task", [hello], TASK_TICKET + ann.number))
+    assert not desk.heard("in a task", Rejected)
+    operator.ask("set_user", name="ann", ticket=0)
+    desk.wait(2)
+    assert desk.heard("in a task", Rejected) and key in desk.cluster.tasks
+    if is_added_again:
+        operator.ask("set_user", name="ann", ticket=ANN + 10)
+        desk.wait(1)
+    assert desk.client(6, ticket=TASK_TICKET + ann.number).heard(Rejected)
+    assert desk.restarted().client(7, ticket=TASK_TICKET + ann.number).heard(Rejected)
+
+
+def test_her_published_actor_ends_and_anothers_does_not():
+    (desk := Desk()).worker("w", slots=2)
+    operator, ann, bob = people(desk)
+    keys = [each.submit(options=clients.Options(alone=True, once=True)) for each in (ann, bob)]
+    ann.change(clients.Publish, "actor", keys[:1], b"", False)
+    operator.ask("set_user", name="ann", ticket=0)
+    desk.wait(2)
+    hers, his = map(desk.cluster.result, keys)
+    assert "revoked" in hers.error.text and not his.error
