@@ -217,3 +217,15 @@ def test_a_result_that_comes_during_the_last_write_is_written_too():
     assert node.finish_writes() == [first] and not node.take(effects.Exit)
     assert node.finish_writes() == [late]
     assert node.take(effects.Exit)[0] == effects.Exit(0, "")
+
+
+def test_a_busy_worker_gives_freed_blocks_back_once_the_disk_runs_short():
+    node = Busy(slots=1)
+    node.spill(copy := node.acquire(8 * MIB))
+    node.run(1)
+    node.tell(link.Free([(copy.key, copy.number)]))
+    node.wait(2)
+    assert node.store.disk.warm == 8 * MIB
+    node.tell(events.Rates(0, 0, disk_free=MIB))
+    node.wait(2)
+    assert node.store.disk.warm == 0

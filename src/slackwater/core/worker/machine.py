@@ -423,7 +423,8 @@ class WorkerMachine:
         self.slots.tick(self.admission.blocked, stuck)
         # Punching holds up reads of the same file, and peers may still be fetching from it.
         quiet = not self.assigned and all(now - s.started > QUIET_SECONDS for s in self.slots.all)
-        if store.disk.warm > store.disk.used and (quiet or store.disk.error):
+        is_wanted = store.disk.warm > store.disk.free_space  # by whoever shares the disk
+        if is_wanted or (store.disk.warm > store.disk.used and (quiet or store.disk.error)):
             store.disk.trim()
         if store.disk.error and not self.assigned and self._pausing.excess_to_spill <= 0:
             store.disk.error = ""  # no write is coming that could clear it

@@ -197,6 +197,7 @@ class Claims:
             self.saving.lost(result)
         if result.refs:
             cluster.note("recompute", result, worker, reason)
+            cluster.undone.add(result.group.job)
             unseen.ask(cluster, result)
             self._lifecycle.activate(result)
 

@@ -17,6 +17,7 @@ class _Standstill:
     finished: int  # of the job's steps, which has not changed since
     since: float
     redone: int
+    lost: int  # workers, at its latest loss
     setbacks: int = 0
 
 
@@ -30,36 +31,35 @@ def _awaits_lost_inputs(task: Task) -> bool:
 
 
 class Setbacks:
-    """A *setback* is a loss of workers from a crowded cluster, when a job has only redone work
-    since the last one. With room, second copies would be made. Without, only luck ends the job, so
-    it is given at least as long for that as it had run. See journal/outliving-machines.md.
+    """A *setback* is a loss of a job's results with workers of a crowded cluster, when it has only
+    redone work since the last one. With room, second copies would be made. Without, only luck ends
+    the job, so it is given at least as long for that as it had run.
+    See journal/outliving-machines.md.
     """
 
     def __init__(self, cluster: Cluster, chores: Chores, failures: Failures) -> None:
         self._cluster = cluster
         self._chores = chores
         self._failures = failures
-        self._lost = 0
         self._jobs: dict[Job, _Standstill] = {}
 
     def cycle(self, is_crowded: bool) -> None:
         cluster = self._cluster
         self._jobs = {j: s for j, s in self._jobs.items() if j.active and j.finished == s.finished}
-        lost, self._lost = self._lost, cluster.totals.workers_lost
-        if self._lost > lost and is_crowded:
-            for job in (each for each in cluster.jobs.values() if each.active):
+        undone, cluster.undone = cluster.undone, set()
+        if undone and is_crowded:
+            for job in (each for each in cluster.jobs.values() if each.active and each in undone):
                 self._note_loss(job)
         for job, standstill in list(self._jobs.items()):
             if self._is_hopeless(job, standstill):
                 self._chores.start(self._fail(job, self._jobs.pop(job)))
 
     def _note_loss(self, job: Job) -> None:
-        redone = _redone(job)
-        standstill = self._jobs.setdefault(
-            job, _Standstill(job.finished, self._cluster.now, redone)
-        )
-        standstill.setbacks += redone > standstill.redone
-        standstill.redone = redone
+        redone, lost = _redone(job), self._cluster.totals.workers_lost
+        new = _Standstill(job.finished, self._cluster.now, redone, lost)
+        if lost > (standstill := self._jobs.setdefault(job, new)).lost:
+            standstill.setbacks += redone > standstill.redone
+            standstill.redone, standstill.lost = redone, lost
 
     def _is_hopeless(self, job: Job, standstill: _Standstill) -> bool:
         """Not while one of its tasks runs for the first time, as that may just be a long one."""
