@@ -153,7 +153,10 @@ class Readers:
 def _is_dasks_read() -> bool:
     """Whether the running task is in one of Dask's readers, and in no code of the user's."""
     with current_frames() as frames:
-        return role_of(frames[threading.main_thread().ident or 0], True) is Role.READER
+        frame = frames[threading.main_thread().ident or 0]
+        while frame.f_back and frame.f_globals.get("__package__") == "asyncio":
+            frame = frame.f_back  # it is still handing this very call to the loop
+        return role_of(frame, True) is Role.READER
 
 
 def role_of(frame: FrameType | None, waits_itself: bool) -> Role | None:
