@@ -9,6 +9,7 @@ from typing import ClassVar
 
 from slackwater.protocol.kits import KIT_VARIABLE, Kit
 from slackwater.system import library_options
+from slackwater.task.process import credentials
 from slackwater.task.process.imports import being_imported, is_library
 
 
@@ -31,7 +32,7 @@ class Variables:
     def __init__(self) -> None:
         self._covered: dict[str, str | None] = {}
         self._latest: dict[str, str] = {}
-        self._dask_settings = ExitStack()
+        self._settings = ExitStack()
 
     def apply(self, kit: Kit, kit_path: str, import_path: list[str]) -> None:
         variables = kit.variables | ({KIT_VARIABLE: kit_path} if kit_path else {})
@@ -50,6 +51,10 @@ class Variables:
         for name, text in self._latest.items():
             if name.startswith("DASK_"):
                 self._tell_dask(name, text)
+        if any(name.startswith("FSSPEC_") for name in self._latest):
+            self._settings.enter_context(credentials.fsspec_settings(self._latest))
+        if self._latest.keys() - {KIT_VARIABLE, "PYTHONPATH"}:
+            self._settings.enter_context(credentials.own_clients())
         _set(dict(self._latest))
 
     def _tell_dask(self, name: str, text: str) -> None:
@@ -61,10 +66,10 @@ class Variables:
         with suppress(
             TypeError, ValueError
         ):  # Dask can have no such setting: it is a plain variable
-            self._dask_settings.enter_context(config.set({key: config.interpret_value(text)}))
+            self._settings.enter_context(config.set({key: config.interpret_value(text)}))
 
     def lift(self) -> None:
-        self._dask_settings.close()
+        self._settings.close()
         covered, self._covered = self._covered, {}
         _set(covered)
 
@@ -74,6 +79,7 @@ class Variables:
             module: name
             for (module, name), value in _Noting.reads.items()
             if value != kit.variables.get(name, os.environ.get(name)) and not is_library(module)
+            if module != credentials.FSSPEC_SETTINGS  # which is told
         }
 
 
