@@ -260,6 +260,7 @@ class StoredJury(Struct, array_like=True):
     longest: float  # as in Jury
     identities: dict[str, Process] = {}  # by address; a StoredWorker passes on with its name
     lease: float = 0.0  # the longest that a worker may have
+    names: dict[str, str] = {}  # by address
 
 
 class StoredFolder(Struct, array_like=True):

@@ -88,6 +88,7 @@ class Juries:
         identities = {each.address: each.identity for each in jurors if each.identity}
         longest = cluster.settings.longest_outage
         jury = _Jury(StoredJury(number, processes, addresses, longest, identities, self._lease))
+        jury.stored.names = {each.address: each.name for each in jurors}
         for worker in [*jurors, *line]:
             _place(jury, worker)
         self._coming = self._juries[number] = jury

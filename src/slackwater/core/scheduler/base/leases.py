@@ -30,6 +30,7 @@ class Missing:
     address: str
     identity: Process | None
     fences: tuple[Fence, ...] = field(hash=False)  # that would stop that
+    former_name: str = ""  # of a juror that goes by its address, as another has its name now
 
 
 @dataclass(slots=True)
@@ -90,7 +91,8 @@ class Leases:
             return
         fences, unknown = tuple(Fence(each.number, inf) for each in juries), set(roster)
         jurors = {at: each.identities.get(at) for each in juries for at in each.addresses}
-        away = {at: Missing(at, at, identity, fences) for at, identity in jurors.items()}
+        names = {at: name for each in juries for at, name in each.names.items()}
+        away = {at: Missing(at, at, who, fences, names.get(at, "")) for at, who in jurors.items()}
         for each in known:
             if each.name in unknown or each.address in away:
                 unknown.discard(each.name)
@@ -229,7 +231,7 @@ class Leases:
         return any(
             (new := each.identity) is not None
             and (new.host == old.host and new.place != old.place)
-            and (each.name == missing.name or is_rebooted(old, new))
+            and (each.name in (missing.name, missing.former_name) or is_rebooted(old, new))
             for each in self._cluster.workers.values()
         )
 
