@@ -95,7 +95,7 @@ def worker(cluster, spill, environment):
 
 
 @pytest.mark.parametrize(
-    ("version", "spilled"), [(1, False), *itertools.product(range(2, 7), [False, True])]
+    ("version", "spilled"), [(1, False), *itertools.product(range(2, 8), [False, True])]
 )
 def test_published_data_and_unfinished_jobs_survive_an_upgrade(version, spilled, tmp_path):
     """Without the spill folder, results that a user has seen must be made again the same."""
