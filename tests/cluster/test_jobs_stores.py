@@ -29,11 +29,6 @@ def tied_client(fleet):
     return client
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/tied-plugin-keeps-the-first-jobs-store.md",
-)
 def test_each_job_has_its_own_store_beside_a_tied_plugin(fleet):
     client, found = tied_client(fleet), []
     client.submit(exec, "import s3fs", {}).result()
@@ -46,17 +41,14 @@ def test_each_job_has_its_own_store_beside_a_tied_plugin(fleet):
 @pytest.mark.xfail(
     strict=True, raises=RuntimeError, reason="journal/bugs/tied-plugin-refuses-a-second-job.md"
 )
-def test_a_job_that_imported_fsspec_leaves_a_tied_worker_to_the_next(fleet):
+def test_a_job_that_imported_numba_leaves_a_tied_worker_to_the_next(fleet):
     client = tied_client(fleet)
     with client.job_environment({"STAGE": "a"}):
-        client.submit(exec, "import fsspec", {}).result()
+        client.submit(exec, "import numba", {}).result()
     with client.job_environment({"STAGE": "b"}):
         assert client.submit(os.getenv, "STAGE").result() == "b"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/job-ignores-its-fsspec-variables.md"
-)
 def test_a_job_names_its_store_with_fsspecs_own_variable(fleet):
     client = fleet.start(1, cap="768MiB")
     client.run(exec, "import fsspec", {})  # as a worker does once a task has needed it
