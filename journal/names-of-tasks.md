@@ -55,6 +55,8 @@ Dask keeps no annotation on a dataframe, so the step needs some other sign.
 
 ## What a script's run leaves
 
+This was replaced: see [resuming scripts](resuming-scripts.md).
+
 Keeping every result until the script ends would change its memory. Keeping a table of small values
 would need new rules for `once`, for saved results and for second runs. So only the tasks' *records*
 stay, and the next run wants the old keys. The usual rules then decide what runs: a kept result never
@@ -95,6 +97,8 @@ A file that both a task and someone else changed counts as the task's. Its reade
 read at their turn, as they would have had the script never been lost.
 
 ## Recording a removal before it happens
+
+This was replaced: see [resuming scripts](resuming-scripts.md).
 
 | Option | Outcome |
 |---|---|
@@ -210,6 +214,8 @@ These always miss in another process: a class that is defined in the script or n
 dataset's locks, and a future that is not cached itself, such as a scattered value.
 
 ### A script that starts again
+
+This was replaced: see [resuming scripts](resuming-scripts.md).
 
 With [`--restarts`](../docs/guides/submitting.md), the scheduler keeps the records of a script's tasks until it ends.
 The script's own statements run again from its first line. Each task that it submits is matched with

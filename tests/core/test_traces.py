@@ -163,3 +163,14 @@ def test_a_value_that_nobody_has_seen_must_still_match_what_was_written(seen, ma
     desk.wait(200)
     causes = [each.failure.cause for each in client.heard(clients.Failed)]
     assert causes == ([] if may_differ else [Cause.DIVERGED])
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_child_that_is_still_going_may_have_any_effect(restarts):
+    desk, client = started()
+    descendant(desk, parent := client.submit(), 1)
+    say(desk, "a", report(parent))
+    desk.wait(1)
+    if restarts:
+        (desk := desk.restarted()).client(1), desk.client(2)
+    assert second_runs(desk)[parent] is Fence.REPLAY

@@ -10,7 +10,7 @@ from slackwater.protocol import clients, recall, workers
 from slackwater.protocol import scripts as steps
 from slackwater.protocol.base import TASK_TICKET, basis_of
 from slackwater.protocol.recall import FOUND, NAME, NAMED, Finding
-from slackwater.protocol.tasks import Done
+from slackwater.protocol.tasks import Done, path_digest
 from tests.core.desk import Desk, FollowedDesk
 from tests.core.test_rights import ANN, BOB, people
 from tests.core.test_submitted_scripts import RUNNER, begun, crash, do, submitted
@@ -36,7 +36,7 @@ def submit(client, text, deps=(), options=None, **fields):
     spec = client.spec(deps, options=options)
     client.seq += 1
     batch = clients.Submit(client.seq, client.seq, "job", 0, ["group"], [spec], [spec.key])
-    for field, value in {"names": NAMED.pack(name(text), 0), **fields}.items():
+    for field, value in {"names": NAMED.pack(name(text), 0), "notes": b"?", **fields}.items():
         setattr(batch, field, value)
     client.say(batch)
     return spec.key
@@ -112,34 +112,40 @@ def test_a_running_task_may_finish_before_the_next_run_but_not_for_ever(desk):
     assert desk.cluster.result(quick).ready
 
 
-def test_effects_stay_on_record_through_a_restart_until_the_script_undoes_them(desk):
+@pytest.mark.parametrize("is_undone", [False, True])
+def test_effects_stay_on_record_through_a_restart_unless_the_script_undoes_any(desk, is_undone):
     script, driver, first = running_script(desk)
-    undone = submit(first, "a", script=script, run=1)
-    do(driver, steps.Undone(script, RUNNER, 9))
-    stands = submit(first, "b", script=script, run=1)
-    do(first, steps.Undone(script, RUNNER, 9))  # the same removal
-    for key in undone, stands:
+    before = submit(first, "a", script=script, run=1)
+    if is_undone:
+        do(driver, steps.Undone(script, RUNNER, "it clears"))
+    after = submit(first, "b", script=script, run=1)
+    for key in before, after:
         finish(desk, key, b"x", had_effect=True)
     first.say(clients.Goodbye())
     next_run(desk, script)
     desk = desk.restarted()
     desk.worker("w")
     second = desk.client(31, ticket=TASK_TICKET + 10)
-    assert found(second, name("a"), name("b"), script=script, run=2) == [
-        (0, Finding.NEW),
-        (stands, Finding.HAD_EFFECT),
-    ]
+    standing = [(before, Finding.HAD_EFFECT), (after, Finding.HAD_EFFECT)]
+    expected = [(0, Finding.NEW)] * 2 if is_undone else standing
+    assert found(second, name("a"), name("b", files=1), script=script, run=2) == expected
 
 
-def test_nothing_is_taken_over_once_a_new_task_has_had_an_effect(desk):
-    script, _, first = running_script(desk)
-    finish(desk, submit(first, "read", script=script, run=1), b"x")
-    _, second = next_run(desk, script)
-    found(second, name("write"), script=script, run=2)
-    finish(desk, submit(second, "write", script=script, run=2), b"x", had_effect=True)
-    new, repeated = (second.ask("recall", step=look([name(e)], script, 2)) for e in ("x", "read"))
-    assert findings(repeated) == [(0, Finding.NEW)]
-    assert "side effects" in repeated.value["why"] and not new.value.get("why")
+@pytest.mark.parametrize("has_begun", [False, True])
+def test_a_script_never_starts_over_once_a_once_task_may_have_begun(desk, has_begun):
+    script, driver, first = running_script(desk)
+    before = submit(first, "a", script=script, run=1)
+    once = submit(first, "b", [before], clients.Options(once=True), script=script, run=1)
+    for key in (before, once) * has_begun:
+        finish(desk, key, b"x")
+    do(driver, steps.Undone(script, RUNNER, "it clears"))
+    first.say(clients.Goodbye())
+    if not has_begun:
+        desk.handle(events.WorkerSpoke("w", [workers.Returned([before])]))
+    crash(desk, script)
+    desk.wait(1)
+    assert runs_of(desk, script) == 2 - has_begun
+    assert ("`once` task" in desk.machine.durable.scripts.all[script].reason) == has_begun
 
 
 def test_a_scripts_records_go_with_it_and_are_no_one_elses(desk, monkeypatch):
@@ -234,18 +240,28 @@ def test_with_a_store_the_oldest_go_past_the_limit_and_the_rest_as_they_expire()
     assert not desk.cluster.tasks
 
 
-def test_a_removal_undoes_a_task_that_was_still_on_its_way(desk):
+@pytest.mark.parametrize("path", [b"/written", b"/other"])
+def test_a_removal_undoes_a_task_that_was_still_on_its_way(desk, path):
     script, driver, first = running_script(desk)
     earlier = submit(first, "a", script=script, run=1)
-    do(driver, steps.Undone(script, RUNNER, 1, [earlier + 1]))
-    late, stands = (submit(first, each, script=script, run=1) for each in "bc")
-    assert late == earlier + 1
-    for key in earlier, late, stands:
-        finish(desk, key, b"x", had_effect=True)
+    finish(desk, earlier, b"x")
+    assert driver.ask("recall", step=recall.Written(script, [earlier + 1])).value["is_busy"]
+    do(driver, steps.Changing(script, RUNNER, path_digest(path)))
+    late = submit(first, "b", script=script, run=1)
+    finish(desk, late, b"x", had_effect=True, wrote=path_digest(b"/written"))
+    assert not driver.ask("recall", step=recall.Written(script, [late])).value["is_busy"]
     first.say(clients.Goodbye())
-    next_run(desk, script)
-    second = desk.client(31, ticket=TASK_TICKET + 10)
-    assert found(second, name("b"), name("c"), script=script, run=2) == [
-        (0, Finding.NEW),
-        (stands, Finding.HAD_EFFECT),
-    ]
+    _, second = next_run(desk, script)
+    expected = (0, Finding.NEW) if path == b"/written" else (late, Finding.HAD_EFFECT)
+    assert found(second, name("b"), script=script, run=2) == [expected]
+
+
+def test_a_once_task_that_the_record_has_no_room_for_bars_the_next_run(desk, monkeypatch):
+    script, _, first = running_script(desk)
+    finish(desk, submit(first, "a", script=script, run=1), b"x")
+    monkeypatch.setattr(heritage, "MOST_RECORDED", 1)
+    finish(desk, submit(first, "b", options=clients.Options(once=True), script=script, run=1), b"x")
+    crash(desk, script)
+    desk.wait(1)
+    assert runs_of(desk, script) == 1
+    assert "`once` task" in desk.machine.durable.scripts.all[script].reason

@@ -2,7 +2,7 @@
 
 import pytest
 
-from .test_restarts import night, shared_fleet  # noqa: F401
+from .test_restarts import STARTS_OVER, night, shared_fleet  # noqa: F401
 
 
 def test_files_that_go_just_before_the_loss_are_written_again(night, tmp_path):  # noqa: F811
@@ -36,14 +36,21 @@ def test_files_that_go_just_before_the_loss_are_written_again(night, tmp_path): 
 REMOVALS = {
     "python": "part.unlink()",
     "program": "subprocess.run(['rm', part], check=True)",
+    "own variables": "subprocess.run(['rm', part], env=dict(PATH=os.environ['PATH']), check=True)",
     "client's loop": "client.link._loop.call_soon_threadsafe(lambda: (part.unlink(), lose())); "
     "signal.pause()",
     "s3": "from botocore.session import Session; "
     "s3 = Session().create_client('s3', 'x', None, False, None, 'http://127.0.0.1:1', 'x', 'x'); "
     "s3.meta.events.register('before-send', lambda **_: lose()); "
-    "s3.delete_object(Bucket='lake', Key='part')",
-    "sql": "import sqlalchemy; link = sqlalchemy.create_engine('sqlite://').connect(); "
-    "link.exec_driver_sql('drop table if exists parts')",
+    "s3.delete_object(Bucket='lake', Key='second')",
+    "emptied": "part.write_text('')",
+    "stream": "import ctypes; ctypes.CDLL(None).fopen(bytes(part), b'r+')",
+    "folder": "FOLDER.joinpath('out').rename(FOLDER / 'old')",
+    "dataset": "client.unpublish_dataset('second')",
+    "program's request": "subprocess.run([sys.executable, '-c', "
+    "'import socket; socket.socket().connect_ex((\"127.0.0.1\", 1))'])",
+    "request": "import http.client; link = http.client.HTTPConnection('127.0.0.1', 1); "
+    "link.putrequest('DELETE', '/parts')",
 }
 
 
@@ -53,18 +60,23 @@ def test_a_removal_is_on_record_before_it_happens(night, removal):  # noqa: F811
         pytest.importorskip("botocore")
     runs = night(
         f"""
-        import subprocess
+        import subprocess, slackwater.system.writes
 
         def write(name):
-            append(FOLDER / name, "row")
+            (FOLDER / "out").mkdir(exist_ok=True)
+            append(FOLDER / "out" / name, "row")
             ran(name)
-            return FOLDER / name
+            subprocess.run("true")  # which may have sent anything
+            slackwater.get_client().publish_dataset(**{{name: 1}}, override=True)
+            slackwater.system.writes.note_changed(f"lake/{{name}}")  # as an upload does
+            return FOLDER / "out" / name
 
-        client.submit(write, "first").result().unlink()
+        client.submit(write, "first").result()
         part = client.submit(write, "second").result()
         if RUN == 1:
             {removal}
         lose()
-        """
+        """,
+        says=STARTS_OVER,
     )
     assert runs == ["first", "first", "second", "second"]

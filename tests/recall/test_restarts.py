@@ -1,4 +1,4 @@
-"""A script that starts again takes over what its earlier run did, and nothing else."""
+"""A script that starts again resumes whole, starts over whole, or fails with its data intact."""
 
 import os
 import sqlite3
@@ -7,6 +7,7 @@ from contextlib import closing
 
 import pytest
 
+STARTS_OVER = "it starts over"
 PREAMBLE = """
 import contextlib, dataclasses, os, pathlib, shutil, signal, sys
 import dask, slackwater
@@ -43,14 +44,16 @@ def shared_fleet(tmp_path_factory):
 def night(shared_fleet, tmp_path):
     """Runs a script to its end, and gives the names that its tasks gave to `ran`, sorted."""
 
-    def run(source, restarts=1):
+    def run(source, restarts=1, status=0, says=""):
         os.mkfifo(pipe := tmp_path / "runs")
         (script := tmp_path / "night.py").write_text(PREAMBLE + textwrap.dedent(source))
         words = f"--address={shared_fleet.address}", f"--restarts={restarts}", "--follow"
         with open(os.open(pipe, os.O_RDWR), "r+b", buffering=0) as runs:
             ended = shared_fleet.command("submit", *words, str(script), str(tmp_path))
-            assert ended.returncode == 0, ended.stdout + ended.stderr
-            assert f"run {restarts + 1} begins" in ended.stdout
+            said = ended.stdout + ended.stderr
+            assert ended.returncode == status and says in said, said
+            assert status or f"run {restarts + 1} begins" in said
+            assert (STARTS_OVER in said) == (says == STARTS_OVER), said
             runs.write(b" ")
             return sorted(runs.read(1 << 16).decode().split())
 
@@ -94,32 +97,35 @@ def test_nothing_that_had_finished_runs_again(night, tmp_path):
     assert (tmp_path / "mails").read_text() == "mail "
 
 
-def test_a_submission_that_differs_gets_no_old_answer(night, tmp_path):
+@pytest.mark.parametrize(
+    "source",
+    [
+        "answers(abs, RUN)",
+        "answers(lambda: Setting.value)",
+        "answers(eval(f'lambda: {RUN}'))",
+        "answers(len, client.scatter([[0] * RUN])[0])",
+        "answers(lambda data: data[-1], bytes(100_000) + bytes([RUN]))",
+        "with client.job_environment({'RUN': str(RUN)}): answers(lambda: int(os.environ['RUN']))",
+        "(FOLDER / 'input').write_text(str(RUN)); "
+        "answers(lambda folder: int((folder / 'input').read_text()), FOLDER)",
+        "(FOLDER / 'uploaded.py').write_text(f'def run(): return {RUN}'); "
+        "client.upload_file(FOLDER / 'uploaded.py'); answers(lambda: __import__('uploaded').run())",
+        "slackwater.Variable('run').set(RUN); answers(lambda: slackwater.Variable('run').get())",
+    ],
+    ids=["argument", "class", "code", "scattered", "large", "variable", "file", "upload", "shared"],
+)
+def test_a_submission_that_differs_gets_no_old_answer(night, source):
     runs = night(
-        """
+        f"""
         def answers(function, *arguments):
             assert client.submit(function, *arguments).result() == RUN, function
 
         class Setting:
             value = RUN
 
-        answers(abs, RUN)
-        answers(lambda: RUN)
-        answers(lambda: Setting.value)
-        answers(eval(f"lambda: {RUN}"))
-        answers(len, client.scatter([[0] * RUN])[0])
-        answers(lambda data: data[-1], bytes(100_000) + bytes([RUN]))
-        with client.job_environment({"RUN": str(RUN)}):
-            answers(lambda: int(os.environ["RUN"]))
-        (FOLDER / "input").write_text(str(RUN))
-        answers(lambda path: int(path.read_text()), FOLDER / "input")
-        answers(lambda folder: int((folder / "input").read_text()), FOLDER)
-        answers(lambda: len(client_files := os.urandom(RUN)))
         fetched = client.submit(os.urandom, 50_000).result()  # and freed, so it may differ
         client.submit(ran, "same").result()
-        (FOLDER / "uploaded.py").write_text(f"def run(): return {RUN}")
-        client.upload_file(FOLDER / "uploaded.py")
-        answers(lambda: __import__("uploaded").run())
+        {source}
         lose()
         """
     )
@@ -137,7 +143,8 @@ def test_files_that_the_script_clears_away_are_written_again(night, tmp_path):
         os.mkdir(FOLDER / "out")
         client.gather(client.map(write, range(5)))
         lose()
-        """
+        """,
+        says=STARTS_OVER,
     )
     assert len(os.listdir(tmp_path / "out")) == 5
 
@@ -158,17 +165,14 @@ def test_a_read_never_gets_what_was_written_only_after_it(night):
         assert read(FOLDER / "file") == ["first"]
         client.submit(write, FOLDER / "file", "later").result()
         client.submit(write, folder, "first").result()
-        try:
-            assert read(folder / "part") == ["first"] and RUN == 1
-        except slackwater.ClusterError as error:
-            assert "wrote over" in str(error) and RUN == 2
+        assert read(folder / "part") == ["first"]
         client.submit(write, folder, "later").result()
         lose()
         """
     )
 
 
-def test_a_folder_that_is_written_and_read_in_turns_is_written_again(night):
+def test_nor_does_one_of_a_folder_that_is_written_and_read_in_turns(night):
     night(
         """
         import dask.bag as db
@@ -181,31 +185,32 @@ def test_a_folder_that_is_written_and_read_in_turns_is_written_again(night):
     )
 
 
-def test_a_task_with_effects_runs_again_if_its_input_has_grown(night):
+@pytest.mark.parametrize("mode", ["w", "a"])
+def test_an_input_that_the_script_has_changed_makes_it_start_over(night, tmp_path, mode):
     night(
-        """
-        append(FOLDER / "input", "row")
+        f"""
+        with open(FOLDER / "input", "{mode}") as file:
+            file.write("first" if RUN == 1 else "later")
         client.submit(shutil.copy, FOLDER / "input", FOLDER / "copy").result()
         lose()
-        assert (FOLDER / "copy").read_text() == "row row "
-        """
+        """,
+        says=STARTS_OVER,
     )
+    assert (tmp_path / "copy").read_text() == (tmp_path / "input").read_text()
 
 
-def test_so_it_does_if_a_task_has_only_opened_that_input_or_changed_its_folder(night, tmp_path):
-    (tmp_path / "input").write_text("head ")
+def test_so_does_its_own_copy_of_a_file_that_a_later_task_has_replaced(night, tmp_path):
     night(
         """
-        def copy(path):
-            path.open("a").close(), path.parent.chmod(0o775)
-            shutil.copy(path, path.with_name("copy"))
-
-        client.submit(copy, FOLDER / "input").result()
-        append(FOLDER / "input", "row")
+        client.submit((FOLDER / "file").write_text, "first").result()
+        shutil.copy(FOLDER / "file", FOLDER / "copy")
+        client.submit((FOLDER / "file").rename, FOLDER / "old").result()
+        client.submit(shutil.move, shutil.copy(__file__, FOLDER / "new"), FOLDER / "file").result()
         lose()
-        """
+        """,
+        says=STARTS_OVER,
     )
-    assert (tmp_path / "copy").read_text() == "head row "
+    assert (tmp_path / "copy").read_text() == "first"
 
 
 def test_nothing_runs_again_for_a_file_that_a_task_has_changed(night, tmp_path):
@@ -245,7 +250,7 @@ def test_nothing_runs_again_for_a_file_that_a_task_has_changed(night, tmp_path):
     assert (tmp_path / "appended").read_text() == "head row "
 
 
-def test_a_run_is_refused_if_an_unfinished_task_may_have_changed_an_input(night, tmp_path):
+def test_a_once_task_that_died_stays_failed_and_what_came_before_it_stands(night, tmp_path):
     (tmp_path / "input").write_text("head ")
     night(
         """
@@ -253,51 +258,100 @@ def test_a_run_is_refused_if_an_unfinished_task_may_have_changed_an_input(night,
             append(path, "row")
             os._exit(1)
 
-        try:
-            client.submit(shutil.copy, FOLDER / "input", FOLDER / "copy").result()
-            assert RUN == 1
-        except slackwater.ClusterError as error:
-            assert RUN == 2 and f"{FOLDER / 'input'} has changed" in str(error)
-            sys.exit()
+        client.submit(shutil.copy, FOLDER / "input", FOLDER / "copy").result()
         with dask.annotate(once=True):
             assert client.submit(add_and_die, FOLDER / "input").exception()
         lose()
         """
     )
-    assert (tmp_path / "copy").read_text() == "head "
+    assert [(tmp_path / each).read_text() for each in ("copy", "input")] == ["head ", "head row "]
+
+
+ONCE = """
+def mail(settings):
+    ran("mail")
+    append(settings.with_name("mails"), settings.read_text())
+
+{before}
+with contextlib.suppress(Exception), dask.annotate(once=True):
+    client.submit(mail, FOLDER / "settings").result()
+{after}
+lose()
+"""
 
 
 @pytest.mark.parametrize(
-    "change",
+    ("before", "after", "says"),
     [
-        "(FOLDER / 'settings').write_text('same')",
-        "append(FOLDER / 'settings', 'row')",
-        "(FOLDER / f'old{RUN}').unlink()",
-        "client.submit(append, FOLDER / 'log', RUN).result()",
+        ("(FOLDER / 'settings').write_text(str(RUN))", "", "the task mail"),
+        ("client.submit(append, FOLDER / 'log', RUN).result()", "", "nor start over"),
+        ("(FOLDER / 'mails').write_text('')", "", "`once` task mail"),
+        ("", "(FOLDER / 'mails').rename(FOLDER / 'sent')", "`once` task mail"),
     ],
-    ids=["rewritten", "grown", "removal", "new effect"],
+    ids=["other input", "new effect", "clears first", "clears afterwards"],
 )
-def test_a_once_task_that_cannot_be_taken_over_is_refused(night, tmp_path, change):
-    for name in "settings", "old1", "old2":
-        (tmp_path / name).write_text("same")
-    runs = night(
-        f"""
-        def mail(settings):
-            ran("mail")
-            append(settings.with_name("mails"), settings.read_text())
+def test_one_that_cannot_resume_never_repeats_a_once_task(night, tmp_path, before, after, says):
+    (tmp_path / "settings").write_text("1")
+    assert night(ONCE.format(before=before, after=after), status=125, says=says) == ["mail"]
+    assert (tmp_path / ("sent" if after else "mails")).read_text() == "1 "
 
-        {change}
-        for _ in range(RUN):  # so a script that tries again is refused again
-            try:
-                with dask.annotate(once=True):
-                    client.submit(mail, FOLDER / "settings").result()
-                assert RUN == 1
-            except slackwater.ClusterError as error:
-                assert RUN == 2 and "`once` task mail" in str(error)
-        lose()
+
+def test_changes_that_leave_its_tasks_work_alone_do_not_keep_it_from_resuming(night, tmp_path):
+    for name in "old1", "old2":
+        (tmp_path / name).touch()
+    before = """
+import logging
+logging.basicConfig(filename=FOLDER / "log", filemode="w")
+logging.warning(RUN)
+append(FOLDER / "diary", RUN)
+(FOLDER / "settings").write_text("same")
+"""
+    after = "(FOLDER / f'old{RUN}').unlink(); slackwater.Variable('done').set(True)"
+    assert night(ONCE.format(before=before, after=after)) == ["mail"]
+
+
+def test_a_run_never_takes_what_the_run_before_it_had_left_behind(night, tmp_path):
+    (tmp_path / "file").write_text("old")
+    night(
         """
+        if RUN > 1:
+            client.submit((FOLDER / "file").write_text, "new").result()
+        lose(2)
+        assert client.submit((FOLDER / "file").read_text).result() == ("new" if RUN > 1 else "old")
+        lose(1)
+        """,
+        restarts=2,
     )
-    assert runs == ["mail"]
+
+
+def test_a_plugin_that_clears_makes_the_script_start_over(night, tmp_path):
+    night(
+        """
+        class Header(slackwater.WorkerPlugin):
+            def setup(self, worker):
+                (FOLDER / "rows").write_text("head ")
+
+        client.register_plugin(Header(), name=f"header{RUN}")
+        client.submit(append, FOLDER / "rows", "row").result()
+        client.unregister_worker_plugin(f"header{RUN}")
+        lose()
+        """,
+        says=STARTS_OVER,
+    )
+    assert (tmp_path / "rows").read_text() == "head row "
+
+
+def test_so_does_work_that_another_process_of_its_has_submitted(night, tmp_path):
+    night(
+        """
+        client.submit((FOLDER / "rows").write_text, "head ").result()
+        code = f"slackwater.Client().submit(os.system, 'printf row >> {FOLDER}/rows').result()"
+        __import__("subprocess").run([sys.executable, "-c", f"import os, slackwater; {code}"])
+        lose()
+        """,
+        says=STARTS_OVER,
+    )
+    assert (tmp_path / "rows").read_text() == "head row"
 
 
 def test_a_once_call_may_be_made_more_often_than_in_the_earlier_run(night, tmp_path):
@@ -313,12 +367,6 @@ def test_a_once_call_may_be_made_more_often_than_in_the_earlier_run(night, tmp_p
     assert (tmp_path / "mails").read_text() == "mail " * 4
 
 
-repeats_writers = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/restarted-script-repeats-writers.md"
-)
-
-
-@repeats_writers
 def test_nothing_runs_again_for_a_file_that_is_rewritten_with_the_same_bytes(night, tmp_path):
     night(
         """
@@ -330,7 +378,6 @@ def test_nothing_runs_again_for_a_file_that_is_rewritten_with_the_same_bytes(nig
     assert (tmp_path / "out").read_text() == "row "
 
 
-@repeats_writers
 def test_nor_for_a_database_that_the_script_has_only_queried(night, tmp_path):
     with closing(sqlite3.connect(tmp_path / "db")) as database:
         database.executescript("pragma journal_mode = wal; create table t (a)")
@@ -351,7 +398,6 @@ def test_nor_for_a_database_that_the_script_has_only_queried(night, tmp_path):
     assert runs == ["insert"]
 
 
-@repeats_writers
 def test_a_once_task_whose_input_is_made_again_does_not_run_twice(night, tmp_path):
     night(
         """
@@ -366,7 +412,7 @@ def test_a_once_task_whose_input_is_made_again_does_not_run_twice(night, tmp_pat
 
 
 def test_stages_that_meet_in_files(night, tmp_path):
-    for name in "first", "differs":
+    for name in "first", "second":
         (tmp_path / name).mkdir()
         (tmp_path / name / "yesterday.parquet").touch()
     runs = night(
@@ -386,11 +432,29 @@ def test_stages_that_meet_in_files(night, tmp_path):
         days.to_parquet(FOLDER / "first", overwrite=True)
         frame = dd.read_parquet(FOLDER / "first").map_partitions(enrich, meta=meta)
         frame.to_csv(FOLDER / "log.csv", single_file=True, mode="a", index=False, header=False)
-        fewer = dd.from_dict({"key": range(3 - RUN)}, npartitions=3 - RUN)
-        fewer.to_parquet(FOLDER / "differs", overwrite=True)
+        fewer = dd.from_dict({"key": range(1)}, npartitions=1)
+        fewer.to_parquet(FOLDER / "second", overwrite=True)
         lose()
         assert dd.read_csv(FOLDER / "log.csv", header=None)[1].sum().compute() == 38_000
         """
     )
     assert runs == ["enrich"] * 20 + ["part"] * 20
-    assert os.listdir(tmp_path / "differs") == ["part.0.parquet"]
+    assert os.listdir(tmp_path / "second") == ["part.0.parquet"]
+
+
+@pytest.mark.parametrize("is_append", [False, True])
+def test_a_write_that_differs_is_made_afresh_unless_it_appends(night, tmp_path, is_append):
+    how = "append" if is_append else "overwrite"
+    night(
+        f"""
+        import dask.dataframe as dd
+
+        count = 2 if RUN == 1 else 1
+        frame = dd.from_dict({{"key": range(count)}}, npartitions=count)
+        frame.to_parquet(FOLDER / "out", {how}=True, write_index=False)
+        lose()
+        """,
+        status=125 * is_append,
+        says="has appended to" if is_append else STARTS_OVER,
+    )
+    assert len(os.listdir(tmp_path / "out")) == 1 + is_append

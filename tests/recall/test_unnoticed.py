@@ -4,10 +4,9 @@ import pytest
 
 from tests.libraries.s3 import S3
 
-from .test_restarts import night, shared_fleet  # noqa: F401
+from .test_restarts import STARTS_OVER, night, shared_fleet  # noqa: F401
 
 
-@pytest.mark.xfail(strict=True, reason="removal-by-an-unwatched-program-is-missed")
 def test_files_that_a_program_with_its_own_variables_removes_are_written_again(night, tmp_path):  # noqa: F811
     night(
         """
@@ -20,16 +19,17 @@ def test_files_that_a_program_with_its_own_variables_removes_are_written_again(n
         (FOLDER / "out").mkdir()
         client.submit(write).result()
         lose()
-        """
+        """,
+        says=STARTS_OVER,
     )
     assert [each.read_text() for each in (tmp_path / "out").iterdir()] == ["row "]
 
 
-@pytest.mark.xfail(strict=True, reason="restarted-script-repeats-a-begun-once-task")
 def test_a_once_task_that_was_cancelled_after_it_began_does_not_begin_again(night):  # noqa: F811
     runs = night(
         """
         import time
+        from concurrent.futures import CancelledError
 
         def charge():
             ran("charge")
@@ -41,7 +41,7 @@ def test_a_once_task_that_was_cancelled_after_it_began_does_not_begin_again(nigh
             (FOLDER / "first").mkdir()
         else:
             (FOLDER / "first").rmdir()
-        with contextlib.suppress(slackwater.ClusterError, slackwater.KilledWorker):
+        with contextlib.suppress(slackwater.ClusterError, slackwater.KilledWorker, CancelledError):
             with dask.annotate(once=True):
                 future = client.submit(charge)
             if RUN == 1:
@@ -56,7 +56,6 @@ def test_a_once_task_that_was_cancelled_after_it_began_does_not_begin_again(nigh
     assert runs == ["charge"]
 
 
-@pytest.mark.xfail(strict=True, reason="restarted-script-repeats-an-objects-writer")
 def test_a_task_that_has_changed_the_object_that_it_is_given_does_not_run_again(night):  # noqa: F811
     s3fs = pytest.importorskip("s3fs")
     with S3() as s3:

@@ -150,3 +150,26 @@ def test_arrow_still_scans_a_file_whose_name_is_not_utf_8(worker, tmp_path):
     (folder := tmp_path / "rows").mkdir()
     (folder / os.fsdecode(b"\xe9")).write_bytes(pd.DataFrame({"n": [1]}).to_parquet())
     assert worker.run(lambda: pd.read_parquet(folder).n.tolist()) == [1]
+
+
+@pytest.mark.parametrize("condition", [{"IfNoneMatch": "*"}, {"IfMatch": '"tag"'}])
+def test_a_replay_is_stopped_at_a_conditional_write(store, condition):
+    def guard(options):
+        s3fs(options).call_s3("put_object", Bucket="bucket", Key="paid", Body=b"", **condition)
+
+    assert second_run(partial(guard, store.options), Fence.REPLAY, contents(store)) == STOPPED
+
+
+@pytest.mark.parametrize("is_arrow", [False, True])
+def test_two_servers_objects_of_one_name_are_two(worker, store, is_arrow):
+    def publish(staging, real):
+        for options in staging, real:
+            if is_arrow:
+                arrows(options).open_output_stream(PATH).close()
+            else:
+                s3fs(options).pipe(PATH, b"first")
+        s3fs(staging).rm_file(PATH)
+
+    with S3() as staging:
+        deed = partial(publish, staging.options, store.options)
+        assert first_run(worker, deed) == (None, Fence.REPLAY)

@@ -20,10 +20,9 @@ def test_its_dataframe_job_ends(client):
     assert client.get_dataset("sums").result(120).tolist() == [2450, 2500]
 
 
-@pytest.mark.xfail(strict=True, reason="upgrade-misreads-a-scripts-notes")
 def test_its_script_goes_on_or_is_refused_and_repeats_nothing(client, fleet):
     ended = fleet.command("wait", "night")
     output = fleet.command("logs", "night").stdout
     assert "run 2 begins" in output
-    assert ended.returncode == 0 or "ClusterError" in output, output
+    assert ended.returncode == 0 or "can't resume" in ended.stderr, output + ended.stderr
     assert (fleet.folder / "ledger").read_text() == "head row "

@@ -17,17 +17,20 @@ import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import CancelledError
+from contextlib import nullcontext
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
+from slackwater.client.changes import Changes
 from slackwater.client.connection import Connection
 from slackwater.client.errors import ClusterError, ClusterFull
-from slackwater.client.removals import recording_removals
 from slackwater.client.scripts import WORKING_FOLDER, Program, ask
 from slackwater.net.tokens import TOKEN_VARIABLE
 from slackwater.observe.text import count_text
+from slackwater.protocol import recall
 from slackwater.protocol import scripts as steps
 from slackwater.protocol.base import ScriptEnded
 from slackwater.protocol.scripts import HEAD_BYTES, PIECE_BYTES, TAIL_BYTES
@@ -70,6 +73,9 @@ def _drive(program: Program, home: Path) -> None:
         backlog = Backlog(permit.start)
         if permit.run > 1:
             backlog.add(f"\nslackwater: run {permit.run} begins, as {permit.lost}\n".encode())
+        if permit.undone:
+            text = f"slackwater: it starts over, and all its tasks run again, as {permit.undone}\n"
+            backlog.add(text.encode())
 
         def forward() -> None:
             with contextlib.suppress(CancelledError, ClusterError):  # this run is over
@@ -77,24 +83,21 @@ def _drive(program: Program, home: Path) -> None:
                     _insist(client, steps.Write(access.key, runner, *piece))
                     backlog.ended.wait(PAUSE_SECONDS)
 
-        def record_removal(place: int, sent: list[int]) -> None:
-            _insist(client, steps.Undone(access.key, runner, place, sent))
-
-        variables = _environment(access, permit)
-        removals: contextlib.AbstractContextManager[None] = contextlib.nullcontext()
+        variables, changes = _environment(access, permit), None
         if permit.restarts:
-            removals = recording_removals(log := home / CHANGES, record_removal)
-            variables[steps.CHANGES_VARIABLE] = str(log)
-            variables[steps.REPLAY_VARIABLE] = f"{os.getpid()} {access.key} {runner} {permit.run}"
+            resumes = permit.run > 1 and not permit.undone
+            changes = Changes(home / CHANGES, access.key, runner, resumes, partial(_insist, client))
+            variables[steps.CHANGES_VARIABLE] = str(home / CHANGES)
+            variables[steps.REPLAY_VARIABLE] = f"{os.getpid()} {access.key} {permit.run} {+resumes}"
         forwarding = threading.Thread(target=forward, name="slackwater-script", daemon=True)
         forwarding.start()
         rest = None
         try:
-            with _working_copy(program, home, backlog) as folder, removals:
+            with _working_copy(program, home, backlog) as folder, changes or nullcontext():
                 command = [sys.executable, str(home / os.fsdecode(program.path))]
                 command += map(os.fsdecode, program.arguments)
                 began = time.monotonic()
-                code = _run(command, folder, variables, backlog)
+                code = _run(command, folder, variables, backlog, changes)
                 seconds = time.monotonic() - began
             if (rest := backlog.take_rest()) is not None:
                 worker.task.leave_with_worker(ScriptEnded(access.key, runner, code, rest, seconds))
@@ -156,7 +159,7 @@ class Backlog:
             return [self._taken, *iter(self.take, None)]
 
 
-def _insist(client: Connection, step: steps.Step) -> Any:
+def _insist(client: Connection, step: steps.Step | recall.Step) -> Any:
     """Waits out a state disk that is full or failing."""
     while True:
         try:
@@ -230,7 +233,11 @@ def _files_in(folder: Path) -> set[tuple[str, int]]:
 
 
 def _run(
-    command: list[str], folder: Path | None, environment: dict[str, str], backlog: Backlog
+    command: list[str],
+    folder: Path | None,
+    environment: dict[str, str],
+    backlog: Backlog,
+    changes: Changes | None,
 ) -> int:
     """The script's children may keep its pipe open, so its end is watched apart from that."""
     earlier = set(process_tree(os.getpid()))
@@ -252,12 +259,17 @@ def _run(
         try:
             events.register(pipe, select.POLLIN)
             events.register(exited, select.POLLIN)
-            while exited not in dict(events.poll()):
+            if changes:
+                events.register(changes.has_verdict, select.POLLIN)
+                changes.script_pid = script.pid
+                changes.is_started.set()
+            while set(dict(events.poll())) == {pipe}:
                 if data := os.read(pipe, PIECE_BYTES):
                     backlog.add(data)
                 else:
                     events.unregister(pipe)
-            script.wait()
+            if not (changes and changes.verdict):
+                script.wait()
         finally:
             os.close(exited)
             _end_processes(earlier)
@@ -265,6 +277,8 @@ def _run(
         with contextlib.suppress(BlockingIOError):
             while data := os.read(pipe, PIECE_BYTES):
                 backlog.add(data)
+    if changes and changes.verdict:
+        raise changes.verdict
     return script.returncode
 
 

@@ -9,6 +9,7 @@ import msgspec
 from slackwater.client.connection import Connection
 from slackwater.client.errors import SessionLost
 from slackwater.client.remote import Remote
+from slackwater.protocol import recall
 from slackwater.protocol import scripts as steps
 
 WORKING_FOLDER = "work"
@@ -24,12 +25,13 @@ class Program(NamedTuple):
     package: bytes  # the shipped one that is its working folder, if any
 
 
-def ask(client: Connection, step: steps.Step, timeout: float | None = None) -> Any:
+def ask(client: Connection, step: steps.Step | recall.Step, timeout: float | None = None) -> Any:
     """Every step may be sent twice, so it outlasts the loss of the client's session."""
+    verb = "script" if isinstance(step, steps.Step) else "recall"
     while True:
         session = client.session
         try:
-            return session.ask("script", {"step": step}, timeout)
+            return session.ask(verb, {"step": step}, timeout)
         except SessionLost:
             if client.link.session is session:
                 raise

@@ -115,6 +115,7 @@ class SettingUp(Operations):
         _check(plugin)
         self.kits.check_sources()
         name = name or getattr(plugin, "name", None) or f"{type(plugin).__name__}-{unique_token()}"
+        replay.note_set_up(plugin)
         once = getattr(plugin, "idempotent", False) if idempotent is None else idempotent
         if once and any(self._run_on_those_that_stay(_HAS_PLUGIN, name).values()):
             return {}
@@ -125,7 +126,6 @@ class SettingUp(Operations):
                 f"{MAX_FILE_BYTES:,}; have its setup method load the data"
             )
         writes.changes_shared_state()
-        replay.note_set_up(plugin)
         self.session.commit(UploadFile(UNNUMBERED, plugin_file(name), content))
         try:
             outcomes = self._run_on_those_that_stay(_CHECK_PLUGIN, name)

@@ -39,6 +39,8 @@ class Finding(IntEnum):
     FAILED = 12
     UNNAMED = 13
     PLAIN_URL = 14
+    # A task of an earlier run again, which was cancelled, or failed through no fault of its own:
+    STOPPED = 30
 
 
 HITS = "from the cache"
@@ -66,22 +68,18 @@ class Survey(_Step):
     script: Key = 0  # the key of the driver of the script that asks
 
 
-class Notes(_Step):
-    """Gives what a script's earlier runs noted of files: see `Submit.file_notes`."""
+class Earlier(_Step):
+    """Gives the `Past` of a run that resumes."""
 
     script: Key
+    run: Count
 
 
 class Written(_Step):
-    """Gives the files that a script's tasks have changed, as in `Done.wrote`."""
+    """Gives `Changed`."""
 
     script: Key
-
-
-class Spent(_Step):
-    """Gives the first `FORM_BYTES` of the name of each of a script's `once` tasks that has run."""
-
-    script: Key
+    sent: list[Key] = []  # its sessions' last keys, whose tasks may still be on their way
 
 
 class Look(_Step):
@@ -99,6 +97,7 @@ class Look(_Step):
 class Taken(_Step):
     number: Count
     outcomes: dict[Annotated[str, Meta(max_length=100)], Count] = {}  # of the tasks that mattered
+    is_last: bool = False  # this run of its script takes no more
 
 
 class List(_Step):
@@ -111,7 +110,7 @@ class Clear(_Step):
     user: str = ""  # the asker's own by default
 
 
-Step = Survey | Notes | Written | Spent | Look | Taken | List | Clear
+Step = Survey | Earlier | Written | Look | Taken | List | Clear
 
 
 class Surroundings(Struct):
@@ -121,8 +120,20 @@ class Surroundings(Struct):
 
 class Found(Struct):
     findings: bytes
-    is_over: bool = False  # the script's earlier runs have nothing more for it
-    why: str = ""  # if they would have had
+    undone: str = ""  # why the script's earlier work no longer stands
+
+
+class Past(Struct):
+    keys: bytes  # of the tasks that may be taken over, sorted, in 64 bits each
+    effects: bytes  # of those that have had side effects
+    adder: str  # the name of one that has added rows or sent a request
+    notes: list[bytes]  # see `Submit.notes`
+    undone: str  # as in `Found`
+
+
+class Changed(Struct):
+    wrote: bytes  # as in `Done.wrote`, of all the script's tasks whose work stands
+    is_busy: bool  # so there may be more
 
 
 class KeptView(Struct):

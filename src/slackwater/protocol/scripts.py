@@ -12,10 +12,11 @@ from slackwater.protocol.clients import Count, Key
 # Of one script's output, the first and the last so many bytes are kept.
 HEAD_BYTES, TAIL_BYTES = MIB, 7 * MIB
 PIECE_BYTES = 256 * KIB
-MOST_ID_CHARS = 200
+MOST_ID_CHARS, MOST_WHY_CHARS = 200, 5_000
+MOST_CHANGED = 16 * KIB  # see `Changing`. A script with more can't be resumed
 # Below the script's own tasks, which are then as cheap as a laptop's: see `Options.depth`.
 DRIVER_DEPTH = -1
-# In a script that may be restarted: its driver's process, key and runner, and the run's number.
+# In a script that may be restarted: its driver's process, key, run, and whether that resumes.
 REPLAY_VARIABLE = "_SLACKWATER_REPLAY"
 CHANGES_VARIABLE = "_SLACKWATER_CHANGES"  # and the path of its log: see system/changes.py
 
@@ -86,15 +87,22 @@ class Exit(_Step):
 
 
 class Undone(_Step):
-    """The script is about to remove something, so what its tasks have written may be gone."""
+    """The script is about to change its tasks' work, so no later run may resume this one."""
 
     key: Key
     runner: Key
-    place: Count  # among this run's submissions
-    sent: list[Key] = []  # its sessions' last keys, whose tasks may still be on their way
+    why: Annotated[str, Meta(max_length=MOST_WHY_CHARS)]
 
 
-Step = Adopt | Find | List | Read | Wait | Begin | Write | Exit | Undone
+class Changing(_Step):
+    """It is about to change something, which a task that has yet to end may have changed."""
+
+    key: Key
+    runner: Key
+    digests: Annotated[bytes, Meta(max_length=MOST_CHANGED)]  # as in `Done.wrote`
+
+
+Step = Adopt | Find | List | Read | Wait | Begin | Write | Exit | Undone | Changing
 
 
 class Permit(Struct):
@@ -103,6 +111,7 @@ class Permit(Struct):
     start: int  # of this run's output
     lost: str  # why the run before it ended
     restarts: int = 0
+    undone: str = ""  # why it starts over, if it can't resume
 
 
 class Excerpt(Struct):
@@ -132,6 +141,14 @@ class ScriptView(Struct):
 
 class ScriptNotStored(Exception):
     """A driver's disk would not take its script, which has not begun."""
+
+
+class StartOver(Exception):
+    """A driver has ended its run, which could not go on resuming. The next takes nothing over."""
+
+
+class CannotResume(Exception):
+    """The same, if the next would repeat what must not be."""
 
 
 def exit_words(code: int) -> str:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Collection, Set
 from math import inf
 
 from xxhash import xxh3_64_digest
@@ -145,7 +146,7 @@ class Done(Message):
     sent: bool = False  # it ran a program or sent a request, which no replay can leave out
     paged: Detour | None = None
     cut: Detour | None = None
-    wrote: bytes = b""  # the `path_digest` of each file that it made, changed or removed
+    wrote: bytes = b""  # the `path_digest` of each file or object that it made, changed or removed
 
 
 def path_digest(path: bytes) -> bytes:
@@ -153,7 +154,21 @@ def path_digest(path: bytes) -> bytes:
 
 
 UNSEEN_FILES = path_digest(b"")  # stands for any, such as a static program's
+# These stand for what has no path: any table or service, any object, variables and the like, and
+# the fact that a change was one that a repeat would add to.
+SERVERS, OBJECTS, SHARED, ADDED = "<servers>", "<objects>", "<shared>", "<added>"
 MOST_WROTE = 4096 * len(UNSEEN_FILES)  # for one task
+
+
+def reaches(changed: Collection[bytes], wrote: Set[bytes]) -> bool:
+    """Whether a change to those may undo some of these. Both have digests as in `Done.wrote`."""
+    is_unknown = UNSEEN_FILES in changed or UNSEEN_FILES in wrote
+    return bool(changed and wrote) and (is_unknown or not wrote.isdisjoint(changed))
+
+
+def digests_in(wrote: bytes) -> list[bytes]:
+    size = len(UNSEEN_FILES)
+    return [wrote[at : at + size] for at in range(0, len(wrote), size)]
 
 
 def same_numbers(step: str, earlier: str) -> str:

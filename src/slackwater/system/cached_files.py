@@ -28,7 +28,7 @@ def _copy_of(cache: Any, path: str) -> str:
     return os.path.abspath(os.path.join(str(cache.storage[-1]), name))
 
 
-@writes.tidying_cache()
+@writes.exempt()
 def drop(copies: Iterable[str]) -> None:
     for each in copies:
         with suppress(FileNotFoundError, PermissionError):  # the client drops its private ones
@@ -50,7 +50,7 @@ def _renew(cache: Any, name: str, details: dict[str, Any] | None) -> None:
     version = str({key: value for key, value in (details or {}).items() if key != "url"})
     copy = _copy_of(cache, name)
     path = "{}/.slackwater-{}".format(*os.path.split(copy))
-    with writes.tidying_cache(), suppress(OSError), open(path, "a+") as note:
+    with writes.exempt(), suppress(OSError), open(path, "a+") as note:
         lock_file(note)
         note.seek(0)
         if note.read() != version:

@@ -1,7 +1,6 @@
 """Keeps `to_parquet(overwrite=True)` from undoing what a restarted script would take over.
 
-The first run clears only what is older than the script. A later run puts its clearing off until it
-knows that the write is not the earlier run's.
+A run that resumes puts its clearing off until it knows that the write is not the earlier run's.
 """
 
 from __future__ import annotations
@@ -14,15 +13,17 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, Protocol
 
+from slackwater.client.recall.notes import Notes
 from slackwater.dask_compat.diverting import divert
 from slackwater.dask_compat.exchanges.switch import is_on
-from slackwater.system.changes import CLEARING, log_change
+from slackwater.system.changes import CLEARING, tell_driver
 
 
 class Run(Protocol):
-    run: int
-    is_looking: bool
-    written: set[str]
+    notes: Notes
+
+    @property
+    def is_looking(self) -> bool: ...
 
 
 @dataclass
@@ -49,31 +50,31 @@ def _to_parquet(run: Run, original: Any, /, *args: Any, **kwargs: Any) -> Any:
     options = inspect.signature(original).bind(*args, **kwargs).arguments
     is_at_once = options.get("compute", True) and not options.get("compute_kwargs") and is_on()
     is_plain = is_at_once and not (options.get("filesystem") or options.get("engine"))
-    if not (options.get("overwrite") and is_plain and (run.run == 1 or run.is_looking)):
+    if options.get("append"):
+        run.notes.appends_to = ascii(stringify_path(options["path"]))
+    if not (options.get("overwrite") and is_plain):
         return original(*args, **kwargs)
     find: Any = ArrowDatasetEngine.extract_filesystem
     fs, (folder, *_), _, _ = find(
         stringify_path(options["path"]), None, {}, {}, options.get("storage_options")
     )
-    if any(f"{each}/".startswith(f"{folder.rstrip('/')}/") for each in run.written):
-        return original(*args, **kwargs)
     remove, overwrite = fs.rm, Overwrite()
 
     def clear() -> None:
-        remove(folder, recursive=True)
+        tell_driver(CLEARING, os.path.realpath(folder) if os.path.isabs(folder) else folder)
+        try:
+            remove(folder, recursive=True)
+        finally:
+            tell_driver(CLEARING)
         fs.mkdirs(folder, exist_ok=True)
 
     def in_its_place(path: Any, *more: Any, **named: Any) -> None:
         if path != folder or pending.get() is not overwrite:
             remove(path, *more, **named)
-        elif run.run > 1:
+        elif run.is_looking:
             overwrite.clear = clear
         else:
-            log_change(CLEARING, os.path.realpath(folder) if os.path.isabs(folder) else folder)
-            try:
-                remove(path, *more, **named)
-            finally:
-                log_change(CLEARING, "")
+            clear()
 
     entered, fs.rm = pending.set(overwrite), in_its_place
     try:

@@ -5,26 +5,28 @@ from __future__ import annotations
 import enum
 import os
 import re
-import sys
 import threading
-import time
 from collections import Counter
 from functools import partial
 from importlib import import_module
 from typing import Any
 from weakref import WeakKeyDictionary
 
+import msgspec
 from xxhash import xxh3_128_hexdigest
 
 from slackwater.client.recall import overwriting
-from slackwater.client.recall.files import FileNotes
 from slackwater.client.recall.modules import Modules, digest_of
+from slackwater.client.recall.notes import Notes, OwnFiles
+from slackwater.client.recall.resuming import Resuming
 from slackwater.client.recall.values import look_at
 from slackwater.client.session.state import Session
 from slackwater.dask_compat.diverting import divert
-from slackwater.protocol.recall import FORM_BYTES, MOST_RECORDED, Notes, Spent, Written
+from slackwater.protocol.clients import Submit
+from slackwater.protocol.recall import MOST_RECORDED, Earlier, Past
 from slackwater.protocol.scripts import CHANGES_VARIABLE, REPLAY_VARIABLE
-from slackwater.system.changes import Changes, ask_to_remove
+from slackwater.protocol.tasks import SHARED
+from slackwater.system.changes import REMOVED, SUBMITTED, tell_driver
 from slackwater.system.imports import after_import
 from slackwater.system.portable import after_fork
 
@@ -32,45 +34,62 @@ _PICKLE_HEAD = 11  # bytes, which have its length
 
 
 class Replay:
-    def __init__(self, script: int, runner: int, run: int) -> None:
-        self.script, self.runner, self.run = script, runner, run
+    def __init__(self, script: int, run: int, resumes: int) -> None:
+        self.script, self.run = script, run
         self.lock = threading.RLock()
-        self.is_looking = run > 1
         self.named = 0  # tasks
-        self.repeats = Counter[bytes]()  # of the names that it has looked for
-        self.spent = Counter[bytes]()  # forms of `once` tasks that have run, until taken over
-        self.changes = Changes()
-        self._notes: FileNotes | None = None
-        self._began, self._sizes = time.time(), 0
+        self.notes = Notes()  # for its next submission
         self.set_up: int = 0  # a digest of what it has given its tasks by other ways, in order
-        self.left: set[str] = set()  # the paths of the tasks with effects that it has taken over
-        self.read: set[str] = set()  # what Dask's readers have opened, and the folders above
-        self.written: set[str] = set()  # the files and folders of Dask's writers
         self.unheld: set[int] = set()  # freed results that it has futures for
+        self._resumes = bool(resumes)
+        self._resuming: Resuming | None = None
+        self._files = OwnFiles(os.environ[CHANGES_VARIABLE])
+        self._sizes = 0
         self._classes = Counter[str]()
         home = os.fsencode(os.path.dirname(os.environ[CHANGES_VARIABLE]))
         self._home = re.compile(rb"\x8c." + re.escape(home), re.DOTALL)  # as a pickle has it
 
-    def notes(self, session: Session) -> FileNotes:
+    @property
+    def is_looking(self) -> bool:
+        return self._resumes and not (self._resuming and self._resuming.is_over)
+
+    def resuming(self, session: Session) -> Resuming | None:
+        """None if it takes nothing more over."""
         with self.lock:
-            if self._notes is None:
-                stored, written, spent = (
-                    session.ask("recall", {"step": step(self.script)}) if self.run > 1 else b""
-                    for step in (Notes, Written, Spent)
-                )
-                self.spent.update(
-                    spent[at : at + FORM_BYTES] for at in range(0, len(spent), FORM_BYTES)
-                )
-                self._notes = FileNotes(stored, written, self._began)
-            return self._notes
+            if self._resumes and self._resuming is None:
+                past = session.ask("recall", {"step": Earlier(self.script, self.run)})
+                self._resuming = Resuming(msgspec.convert(past, Past))
+            return self._resuming if self.is_looking else None
+
+    def stop_looking(self, session: Session) -> None:
+        with self.lock:
+            if resuming := self.resuming(session):
+                resuming.end("it submits more tasks than can be kept track of")
+
+    def look_at_files(self, session: Session) -> None:
+        """Comes before each submission, whose tasks may read them."""
+        with self.lock:
+            for change in self._files.changed():
+                if change.version:
+                    self.notes.versions.append((digest_of(change.name), change.version))
+                if resuming := self.resuming(session):
+                    resuming.check(change)
+
+    def sign(self, submit: Submit) -> None:
+        tell_driver(SUBMITTED, str(max(task.key for task in submit.tasks)))
+        with self.lock:
+            submit.script, submit.run = self.script, self.run
+            submit.notes, self.notes = msgspec.msgpack.encode(self.notes), Notes()
+            submit.dropped = self._resuming.take_dropped() if self._resuming else []
 
     def size(self, session: Session, numbers: list[int]) -> list[int]:
         """The cluster's, as an earlier run was told it, so that this one makes the same plans."""
         with self.lock:
             self._sizes += 1
-            remembered = self.notes(session).remembered
-            labelled = (((self._sizes, at), each) for at, each in enumerate(numbers))
-            return [remembered(*each, self.is_looking) for each in labelled]
+            if resuming := self.resuming(session):
+                numbers = resuming.notes.sizes.get(self._sizes, numbers)
+            self.notes.sizes[self._sizes] = numbers
+            return numbers
 
     def name_class(self, original: Any, kind: type) -> Any:
         """As in every run, so that an earlier run's results are instances of this run's classes."""
@@ -93,9 +112,6 @@ class Replay:
             data = self._home.sub(b"", data[_PICKLE_HEAD:])
         return original(data, *rest, **named)
 
-    def say(self, text: str) -> None:
-        print(f"slackwater: {text}", file=sys.stderr)
-
 
 def _begin() -> Replay | None:
     """Only in the script's own process, and not in those that it starts."""
@@ -115,12 +131,14 @@ current = _begin()
 runs = WeakKeyDictionary[Session, int]()  # a digest of each one's calls of `client.run`
 
 
-def records(steps: int) -> bool:
+def records(session: Session, steps: int) -> bool:
     """Whether this is such a script, and a graph of so many steps is worth naming."""
     if current is None:
         return False
     is_recorded = current.named < MOST_RECORDED and steps < 4 * MOST_RECORDED
-    if (overwrite := overwriting.pending.get()) and not (is_recorded and current.is_looking):
+    if not is_recorded:
+        current.stop_looking(session)
+    if (overwrite := overwriting.pending.get()) and not current.is_looking:
         overwrite.go_ahead()
     return is_recorded
 
@@ -156,6 +174,6 @@ def note_shared(step: Any) -> None:
 
 
 def note_undoing() -> None:
-    """The script is about to change something that its tasks may have changed too."""
+    """The script is about to change shared state, which its tasks may have changed too."""
     if current is not None:
-        ask_to_remove()
+        tell_driver(REMOVED, SHARED)

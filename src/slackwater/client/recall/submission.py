@@ -3,14 +3,11 @@
 from __future__ import annotations
 
 import itertools
-import os
 import time
-from array import array
 from collections import Counter
 from collections.abc import Collection, Hashable, Iterable, Iterator
 from contextlib import nullcontext, suppress
-from functools import cache, partial
-from pathlib import PurePath
+from functools import partial
 from typing import Any
 from weakref import WeakKeyDictionary
 
@@ -21,8 +18,9 @@ from slackwater.client.errors import ClusterError
 from slackwater.client.recall import overwriting, replay
 from slackwater.client.recall.files import Files
 from slackwater.client.recall.modules import Modules, digest_of
-from slackwater.client.recall.names import Name, Namer
+from slackwater.client.recall.names import Namer
 from slackwater.client.recall.replay import Replay
+from slackwater.client.recall.resuming import Resuming
 from slackwater.client.session.holds import Lease
 from slackwater.client.session.outgoing import UNNUMBERED, pieces
 from slackwater.client.session.state import Session
@@ -35,7 +33,6 @@ from slackwater.protocol.kits import read_kit
 from slackwater.protocol.recall import FOUND, NAMED, OUTCOMES, Finding
 from slackwater.serialization import class_data
 from slackwater.serialization.class_news import Bulletin
-from slackwater.system.changes import note_submission
 from slackwater.system.collector import collector_paused
 
 SURVEY_SECONDS = 5.0  # for which a script goes by one look at its modules and others' uploads
@@ -54,10 +51,6 @@ def _survey(session: Session, script: int, is_cached: bool) -> tuple[str, Module
     return known[1:]
 
 
-def _paths_of(name: Name) -> list[str]:
-    return [path for each in name.parts for path in (*each.paths, *each.reads, *each.writes)]
-
-
 class Submission:
     def __init__(self, session: Session, kit: bytes, is_cached: bool) -> None:
         self.found: dict[Hashable, Lease] = {}  # the outputs that need no task
@@ -71,42 +64,41 @@ class Submission:
         run = self._replay
         self._script = run.script if run else 0
         common, modules = _survey(session, self._script, is_cached)
-        self._notes = run.notes(session) if run else None
         set_up = run.set_up if run else replay.runs.get(session, 0)
         shipped = read_kit(kit)
         packages = [(each.name, each.digest) for each in shipped.packages]
         around = digest_of(common, modules.packages, shipped.variables, packages, set_up)
-        self.namer = Namer(modules, Files(self._notes, is_cached), around)
-        self._real = cache(os.path.realpath)
+        self.namer = Namer(modules, Files(None, is_cached), around)
+        own = shipped.variables, packages, set_up  # all that a script's runs must agree on
+        self._own = [digest_of(*own)] if any(own) else []
+        self._resuming: Resuming | None = None
 
     def batches(self, batches: Iterable[Batch], kept: Collection[int] = ()) -> Iterator[Batch]:
         """Those that are left to send. The literals that are `kept` are sent even if none is."""
         run, named = self._replay, map(self._named, batches)
         if run:
-            with run.lock:
-                run.changes.read()
-        if self._is_cached or (run and run.is_looking):
+            run.look_at_files(self._session)
+            self._resuming = run.resuming(self._session)
+            if self._resuming is None and (overwrite := overwriting.pending.get()):
+                overwrite.go_ahead()
+        if self._is_cached or self._resuming:
             with collector_paused():
                 named = iter(self._without_known(list(named), kept))  # type: ignore[assignment]
-        elif run and run.spent:
-            named = map(self._refuse_second_runs, named)
         return map(partial(self._hold_inputs, run), named) if run and run.unheld else named
 
     def sign(self, submit: Submit, batch: Batch) -> None:
         submit.names = batch.names
         if batch.tasks and self._is_cached:  # with a count of none, the names still matter
             submit.recalled, self._untold = self._untold or {steps.HITS: 0}, {}
-        if (run := self._replay) and self._notes and batch.tasks:
-            note_submission(max(task.key for task in batch.tasks))
-            with run.lock:
-                submit.script, submit.run = run.script, run.run
-                submit.file_notes = self._notes.take_new()
+        if self._replay and batch.tasks:
+            self._replay.sign(submit)
 
     def end(self) -> None:
         """Once its batches have been sent, or never will be."""
         if self._has_looked and self._session.error is None:
             with suppress(ClusterError):
-                taken = steps.Taken(self._number, dict(self._outcomes))
+                is_last = self._replay is not None and not self._replay.is_looking
+                taken = steps.Taken(self._number, dict(self._outcomes), is_last)
                 self._session.pose("recall", {"step": taken})
         self._leases.clear()
 
@@ -115,8 +107,6 @@ class Submission:
             self.namer.name_all(batch)
             if self._replay:
                 self._replay.named += len(batch.tasks)
-                self._note_files(self._replay, batch)
-                self._refuse_later_files(self._replay)
         batch.names = self._names(batch.tasks)
         return batch
 
@@ -125,57 +115,8 @@ class Submission:
         return b"".join([NAMED.pack(names[e.key].packed(), self._basis(e.deps)) for e in tasks])
 
     def _basis(self, keys: Iterable[int]) -> int:
-        return basis_of(sorted(itertools.filterfalse(self.namer.literals.__contains__, keys)))
-
-    def _note_files(self, run: Replay, batch: Batch) -> None:
-        """A write over files that the script has read would mislead the next run's reads."""
-        for task in batch.tasks:
-            for seen in self.namer.names[task.key].parts:
-                if not run.read.isdisjoint(seen.writes):
-                    run.read.clear()
-                    replay.note_undoing()
-                run.written.update(seen.writes)
-                for path in seen.reads:
-                    while path not in run.read:
-                        run.read.add(path)
-                        path = os.path.dirname(path)
-
-    def _refuse_later_files(self, run: Replay) -> None:
-        """Their writers were taken over, but what those wrote has since been replaced."""
-        if self._notes and self._notes.has_reread:  # so the next run must write both again
-            self._notes.has_reread = False
-            replay.note_undoing()
-        if not (self._notes and self._notes.overwritten):
-            return
-        paths, self._notes.overwritten = self._notes.overwritten, set()
-        named = {each.removeprefix("s3://").rstrip("/") for each in run.left}
-        for path in sorted(paths):
-            if not named.isdisjoint(map(str, (path, *PurePath(path).parents))):
-                raise ClusterError(
-                    f"this script can't go on from its earlier run, which wrote over {path} after "
-                    "it had read it. Submit it again, and write each version to a new place"
-                )
-
-    def _refuse_second_runs(self, batch: Batch) -> Batch:
-        """Of `once` calls that an earlier run made, and that this one could not take over."""
-        spent = self._replay.spent if self._replay else ()
-        for task in batch.tasks if spent else ():
-            if self.namer.names[task.key].form in spent:
-                raise ClusterError(
-                    f"this script can't go on from its earlier run, as the `once` task {task.name} "
-                    "would run twice. Its files or surroundings have changed, or the script has "
-                    "rewritten or removed a file. Check what the task did, then submit a script "
-                    "for the rest"
-                )
-        return batch
-
-    def _note_taken_over(self, run: Replay, keys: Iterable[int]) -> None:
-        with run.lock:
-            for form in (self.namer.names[key].form for key in keys):
-                if run.spent[form] > 1:
-                    run.spent[form] -= 1
-                else:
-                    del run.spent[form]
+        inputs = sorted(itertools.filterfalse(self.namer.literals.__contains__, keys))
+        return basis_of(self._own + inputs)
 
     def _hold_inputs(self, run: Replay, batch: Batch) -> Batch:
         if taken := run.unheld.intersection(key for task in batch.tasks for key in task.deps):
@@ -203,10 +144,7 @@ class Submission:
                     self._count(task, text, known)
         self._take(tasks, outputs, known, findings, needed)
         needed.difference_update(known)
-        if self._replay and self._replay.spent:
-            ended = (e for e in known.keys() & findings if findings[e][2] != Finding.UNFINISHED)
-            self._note_taken_over(self._replay, ended)
-        left = [self._refuse_second_runs(self._rest_of(each, needed, known)) for each in batches]
+        left = [self._rest_of(each, needed, known) for each in batches]
         if self._outcomes and not needed:  # so that there is a job to report on
             left = list(compile_literals([(steps.HITS, None)], self._session.reserve))
             left[0].outputs = {}
@@ -223,69 +161,92 @@ class Submission:
             self._outcomes[text] += 1
 
     def _refuse_to_cache(self, tasks: list[TaskSpec]) -> None:
-        """What writes must run, and so must all that follows. A shuffle's blocks last too briefly.
-        Nor is a task cached whose name has a file's first version, in place of its present one."""
-        names, barred = self.namer.names, set[int]()
-        doubted = self._notes.doubted if self._notes else ()
+        """What writes must run, and so must all that follows. A shuffle's blocks don't last."""
+        barred = set[int]()
         blocks = {key for task in tasks if task.sections for key in task.deps}
         for task in tasks if self._is_cached else ():
             its = task.options
             is_barred = its is not None and bool(its.writes or its.once or its.gang)
-            is_barred |= bool(doubted) and any(e in doubted for e in _paths_of(names[task.key]))
             if is_barred or not barred.isdisjoint(task.deps):
                 barred.update(result_keys(task))
             if its and its.cache and (task.key in barred or task.key in blocks):
                 task.options = replace(its, cache=0)
 
     def _look(self, tasks: list[TaskSpec]) -> dict[int, tuple[int, int, Finding]]:
-        run = self._replay if self._replay and self._replay.is_looking else None
-        if run is None:
+        run, resuming = self._replay, self._resuming
+        if resuming is None:
             tasks = [each for each in tasks if each.options and each.options.cache]
         names = [self.namer.names[each.key].packed() for each in tasks]
         flags = bytes(bool(each.options and each.options.cache) for each in tasks)
         look = steps.Look(self._number, b"".join(names), flags, self._script)
-        if run:
+        if run and resuming:
             with run.lock:
-                look.run, look.repeats = (
-                    run.run,
-                    array("I", map(run.repeats.get, names, _ZEROS)).tobytes(),
-                )
-                run.repeats.update(names)
+                look.run, look.repeats = run.run, resuming.repeats(names)
         self._has_looked = True
         found = msgspec.convert(self._session.ask("recall", {"step": look}), steps.Found)
-        if run and found.is_over:
-            run.is_looking = False
-            run.repeats.clear()
-            if found.why:
-                run.say(f"this run takes over no more work, as {found.why}")
+        if run and resuming and found.undone:
+            with run.lock:
+                resuming.undone(found.undone)
+            self._resuming = None
+            return self._look(tasks)
         keys = (each.key for each in tasks)
         return dict(zip(keys, FOUND.iter_unpack(found.findings), strict=True))
+
+    def _anew(self, tasks: list[TaskSpec], findings: dict[int, Any], outputs: set[int]) -> set[int]:
+        """The tasks that an earlier run had too, but that must be new ones."""
+        anew = {key for key, (_, _, finding) in findings.items() if finding == Finding.STOPPED}
+        if self._resuming and not self._resuming.had_effects:  # which may have changed inputs
+            # These are about to be fetched again, and only a new task may give another value.
+            by_key = {task.key: task for task in tasks}
+            stack = [key for key in outputs if findings.get(key, _NONE)[2] == Finding.FETCHED]
+            anew.update(stack)
+            while stack:
+                inputs = by_key[stack.pop()].deps
+                stack += (new := {e for e in inputs if findings.get(e, _NONE)[2] in _FREED} - anew)
+                anew |= new
+        return anew
 
     def _accepted(
         self, tasks: list[TaskSpec], findings: dict[int, Any], outputs: set[int]
     ) -> dict[int, int]:
         """The earlier key for each result that needs no task."""
-        by_key = {task.key: task for task in tasks}
-        # These are about to be fetched again, and only a new task may give another value.
-        stack = [key for key in outputs if key in findings and findings[key][2] == Finding.FETCHED]
-        anew = set(stack)
-        while stack:
-            inputs = (key for key in by_key[stack.pop()].deps if key in findings)
-            stack += (new := {key for key in inputs if findings[key][2] in _FREED} - anew)
-            anew |= new
-        known = self._matched(tasks, findings, anew)
+        anew = self._anew(tasks, findings, outputs)
+        known, overwrite = self._matched(tasks, findings, anew), overwriting.pending.get()
+        writers = {task.key for task in tasks if task.options and task.options.writes}
+        is_whole = writers | outputs <= known.keys()
         # The steps of a write go together if it keeps notes, or clears its folder.
-        overwrite = overwriting.pending.get()
-        if overwrite or any(task.options and task.options.opens for task in tasks):
-            writers = {task.key for task in tasks if task.options and task.options.writes}
-            is_whole = writers <= known.keys()
-            if overwrite:  # its last task takes all its writers, and the earlier may have had more
-                is_whole &= outputs <= known.keys() and overwrite.clear is not None
-            if writers and not is_whole:
-                known = self._matched(tasks, findings, anew | writers)
-                if overwrite:
-                    overwrite.go_ahead()
+        if not is_whole and (overwrite or any(e.options and e.options.opens for e in tasks)):
+            anew |= writers & known.keys() if overwrite else set()
+            known = self._matched(tasks, findings, anew | writers)
+        if self._replay and self._resuming:
+            with self._replay.lock:
+                self._claim(self._resuming, tasks, findings, known, anew, outputs)
+        if overwrite and writers and not is_whole:
+            overwrite.go_ahead()
         return known
+
+    def _claim(
+        self,
+        resuming: Resuming,
+        tasks: list[TaskSpec],
+        findings: dict[int, Any],
+        known: dict[int, int],
+        anew: set[int],
+        outputs: set[int],
+    ) -> None:
+        """Any other task that has to run is one that the earlier runs did not have."""
+        resuming.claim(set(known.values()), {findings[key][0] for key in anew})
+        needed, new = set(outputs), None
+        for task in reversed(tasks):
+            if task.key not in known and not needed.isdisjoint(result_keys(task)):
+                needed.update(task.deps)
+                is_helper = task.literal and task.key not in outputs
+                if not (
+                    task.key in anew or is_helper or (task.options and task.options.incidental)
+                ):
+                    new = task
+        if new is not None:
+            resuming.end(f"it submits {new.name}, which its earlier run had not at that point")
 
     def _matched(
         self, tasks: list[TaskSpec], findings: dict[int, Any], anew: set[int]
@@ -293,7 +254,7 @@ class Submission:
         names, known = self.namer.names, dict[int, int]()
         given = {key for task in tasks for key in task.deps if key not in names}
         for task in tasks:
-            key, basis, finding = findings.get(task.key, (0, 0, 0))
+            key, basis, finding = findings.get(task.key, _NONE)
             if not key or key in given or task.key in anew:
                 continue
             if finding == Finding.CACHED:
@@ -301,35 +262,9 @@ class Submission:
                 is_same = lease is None or lease.hold.failure is None
             else:
                 is_same = basis == self._basis(known.get(each, each) for each in task.deps)
-                is_same = is_same and self._has_same_files(names[task.key], finding)
             if is_same:
                 known.update(zip(result_keys(task), itertools.count(key)))
         return known
-
-    def _has_same_files(self, name: Name, finding: int) -> bool:
-        """As far as this run's own writes go, and those that its name does not show."""
-        run = self._replay
-        if not (name.parts and run and self._notes):
-            return True
-        paths, touched = _paths_of(name), run.changes.touched
-        if touched and any(
-            e.partition("://")[2] in touched or self._real(e) in touched for e in paths
-        ):
-            return False
-        if touched and not touched.isdisjoint(paths):
-            return False
-        doubted = self._notes.doubted.intersection(paths)
-        if finding == Finding.HAD_EFFECT:
-            for path in sorted(itertools.filterfalse(self._notes.is_tasks_work, doubted)):
-                if self._notes.knows_writes or self._real(path) in run.changes.appended:
-                    return False
-                raise ClusterError(
-                    f"this script can't go on from its earlier run, as {path} has changed since a "
-                    "task with side effects was given it. That may be the work of a task that "
-                    "didn't finish, or whose files can't be listed. Submit the script again"
-                )
-            run.left.update(path for each in name.parts for path in (*each.paths, *each.writes))
-        return finding == Finding.UNFINISHED or doubted <= run.left
 
     def _take(
         self,
@@ -377,4 +312,4 @@ class Submission:
         return batch
 
 
-_ZEROS, _NONE = itertools.repeat(0), (0, 0, Finding.NEW)
+_NONE = 0, 0, Finding.NEW

@@ -370,7 +370,6 @@ class Session:
     latest_groups: dict[str, Group] = field(default_factory=dict)
     closing: set[int] = field(default_factory=set)  # jobs whose CloseJob it has yet to answer
     tasks: int = 0
-    has_effects: bool = False  # one of its tasks is marked
     reset_at: int = 0  # its last key before its latest Reset, or that of a client above it
     parent: int = 0  # the session whose task it is in, once it has submitted something
     principal: User = field(default_factory=lambda: User(""))

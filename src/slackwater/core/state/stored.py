@@ -196,8 +196,12 @@ class StoredScript(Struct, array_like=True):
     output_bytes: int = 0  # once it has ended
     seconds: float | None = None  # of the runs that are over. Folders before format 6 lack it
     running_since: float = 0.0
-    undone: dict[int, int] = {}  # for each session, the last key whose effects may be gone
-    undone_by: tuple[int, int] = (0, 0)  # the runner and the place among its submissions
+    removals: dict[int, int] = {}  # early folders of format 7 have any here, in place of `undone`
+    unused: tuple[int, int] = (0, 0)
+    first_run: int = 1  # the earliest whose work stands. If that is the next, it starts over
+    undone: str = ""  # why
+    changed: bytes = b""  # see `protocol.scripts.Changing`
+    once: str = ""  # a task so marked that its clients have submitted, and its record lacks
 
 
 class StoredCache(Struct, array_like=True):

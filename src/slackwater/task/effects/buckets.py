@@ -5,11 +5,13 @@ A replay's uploads are left out. A second run is stopped before any other change
 
 from __future__ import annotations
 
+import os
 import sys
 from collections.abc import Callable
-from functools import wraps
+from functools import partial, wraps
 from typing import TYPE_CHECKING, Any
 
+from slackwater.protocol.tasks import OBJECTS
 from slackwater.system import sources, writes
 from slackwater.system.imports import after_import
 from slackwater.task.plugins import claims
@@ -44,16 +46,17 @@ class Buckets:
         @wraps(call)
         def check_and_call(client: Any, operation_name: str, api_params: Any) -> Any:
             if self._effects.replays and operation_name in _UPLOADING:
-                return _as_if_uploaded()
+                return _as_if_uploaded(api_params)
+            server = _server(client.meta.endpoint_url)
             self._announce(operation_name, api_params)
-            for named in self._at_risk(operation_name, api_params):
+            for named in self._at_risk(server, operation_name, api_params):
                 try:
                     self._check(named, call(client, "HeadObject", named))
                 except client.exceptions.ClientError as error:
                     self._check(named, error.response)
             with self._effects.guarding(operation_name in (*_UPLOADING, *_REMOVING)):
                 answer = call(client, operation_name, _signed(operation_name, api_params))
-            return self._note(operation_name, api_params, answer)
+            return self._note(server, operation_name, api_params, answer)
 
         module.BaseClient._make_api_call = check_and_call
 
@@ -63,9 +66,10 @@ class Buckets:
         @wraps(call)
         async def check_and_call(client: Any, operation_name: str, api_params: Any) -> Any:
             if self._effects.replays and operation_name in _UPLOADING:
-                return _as_if_uploaded()
+                return _as_if_uploaded(api_params)
+            server = _server(client.meta.endpoint_url)
             self._announce(operation_name, api_params)
-            for named in self._at_risk(operation_name, api_params):
+            for named in self._at_risk(server, operation_name, api_params):
                 try:
                     head = await call(client, "HeadObject", named)
                 except client.exceptions.ClientError as error:
@@ -73,25 +77,23 @@ class Buckets:
                 self._check(named, head)
             with self._effects.guarding(operation_name in (*_UPLOADING, *_REMOVING)):
                 answer = await call(client, operation_name, _signed(operation_name, api_params))
-            return self._note(operation_name, api_params, answer)
+            return self._note(server, operation_name, api_params, answer)
 
         module.AioBaseClient._make_api_call = check_and_call
 
     def _announce(self, operation: str, request: Any) -> None:
-        for each in _changed_by(operation, request) if operation in _REMOVING else ():
-            self._will_remove(_path(each))
+        for each in _changed_by(operation, request):
+            self._will_change(_path(each))
 
-    def _will_remove(self, path: str) -> None:
-        """Only a script has anything to do beforehand."""
+    def _will_change(self, path: str, is_folder: bool = False) -> None:
+        writes.note_changed(OBJECTS)
+        writes.note_changed(path.rstrip("/") if is_folder else path)
 
-    def _at_risk(self, operation: str, request: Any) -> list[dict[str, Any]]:
+    def _at_risk(self, server: str, operation: str, request: Any) -> list[dict[str, Any]]:
         if not self._effects.is_fenced:
             return []
-        return [
-            each
-            for each in _changed_by(operation, request)
-            if _path(each) not in self._effects.made
-        ]
+        changed = _changed_by(operation, request)
+        return [each for each in changed if (server, _path(each)) not in self._effects.made]
 
     def _check(self, named: dict[str, Any], head: Any) -> None:
         is_absent = head["ResponseMetadata"]["HTTPStatusCode"] == 404
@@ -99,30 +101,30 @@ class Buckets:
         if not (is_absent or is_folder):
             writes.overreach()
 
-    def _note(self, operation: str, request: Any, answer: Any) -> Any:
+    def _note(self, server: str, operation: str, request: Any, answer: Any) -> Any:
         if "CopySource" in request:
-            self._note_read(_source(request["CopySource"]))
+            self._note_read(server, _source(request["CopySource"]))
         if operation in _MAKING:
-            self._note_made(_path(request))
+            self._note_made(server, _path(request), answer.get("ETag", ""))
         elif operation in _REMOVING:
             for each in _changed_by(operation, request):
-                self._note_removed(_path(each))
+                self._note_removed(server, _path(each))
         elif operation == "GetObject":
             metadata = {name.lower(): text for name, text in answer.get("Metadata", {}).items()}
-            self._note_read(_path(request), metadata.get(sources.IN_METADATA, ""))
+            self._note_read(server, _path(request), metadata.get(sources.IN_METADATA, ""))
         return answer
 
-    def _note_made(self, path: str) -> None:
-        self._effects.note_objects(path not in self._effects.made)
-        self._effects.made.add(path)
+    def _note_made(self, server: str, path: str, version: str = "") -> None:
+        self._effects.note_objects((server, path) not in self._effects.made)
+        self._effects.made.add((server, path))
 
-    def _note_removed(self, path: str) -> None:
+    def _note_removed(self, server: str, path: str) -> None:
         """One that it made itself was only scratch."""
-        self._effects.note_objects(-(path in self._effects.made))
-        self._effects.made.discard(path)
+        self._effects.note_objects(-((server, path) in self._effects.made))
+        self._effects.made.discard((server, path))
 
-    def _note_read(self, path: str, signature: str = "") -> None:
-        if path not in self._effects.made and not sources.objects.get(path):
+    def _note_read(self, server: str, path: str, signature: str = "") -> None:
+        if (server, path) not in self._effects.made and not sources.objects.get(path):
             sources.objects[path] = signature
 
     def _watch_arrow(self, module: Any) -> None:
@@ -156,8 +158,9 @@ class Buckets:
         for kind in (module.S3FileSystem, sys.modules["pyarrow._fs"].SubTreeFileSystem):
             for name in ("open_input_file", "open_input_stream"):
                 watch_reading(kind, name)
-            for name in ("delete_file", "delete_dir", "delete_dir_contents"):
-                watch(kind, name, {"path": (removes,)})
+            watch(kind, "delete_file", {"path": (removes,)})
+            for name in ("delete_dir", "delete_dir_contents"):
+                watch(kind, name, {"path": (partial(removes, is_folder=True),)})
             watch(kind, "open_output_stream", {"path": (makes,)})
             watch(kind, "copy_file", {"src": (reads,), "dest": (makes,)})
             watch(kind, "move", {"src": (reads, removes), "dest": (makes,)})
@@ -173,7 +176,7 @@ class Buckets:
 
         def check_folder(source: Any, selector: Any, target: Any, to: str, *rest: Any) -> None:
             if not self._skips(target):
-                _use(target, to, self._arrow_writes)  # as for a dataset
+                _use(target, to, partial(self._arrow_writes, is_folder=True))  # as for a dataset
                 copy_folder(source, selector, target, to, *rest)
 
         module._copy_files, module._copy_files_selector = check_file, check_folder
@@ -185,7 +188,7 @@ class Buckets:
         @wraps(write)
         def check_and_write(data: Any, folder: Any, names: Any, system: Any, *rest: Any) -> None:
             if not self._skips(system):
-                _use(system, folder, self._arrow_writes)
+                _use(system, folder, partial(self._arrow_writes, is_folder=True))
                 write(data, folder, names, system, *rest)
 
         def note_scan(source: Any) -> None:
@@ -215,20 +218,21 @@ class Buckets:
         scan = sys.modules["pyarrow._dataset"].ScanNodeOptions  # for sorts and joins
         scan.__init__ = watched(scan.__init__, 1)
 
-    def _arrow_reads(self, _: Any, path: str) -> None:
-        self._note_read(path)
+    def _arrow_reads(self, system: Any, path: str) -> None:
+        self._note_read(_arrow_server(system), path)
 
     def _skips(self, system: Any) -> bool:
         return self._effects.replays and _on_s3(system)
 
-    def _arrow_removes(self, system: Any, path: str) -> None:
+    def _arrow_removes(self, system: Any, path: str, is_folder: bool = False) -> None:
         self._check_with_arrow(system, path)
-        self._will_remove(path)
-        self._note_removed(path)
+        self._will_change(path, is_folder)
+        self._note_removed(_arrow_server(system), path)
 
-    def _arrow_writes(self, system: Any, path: str) -> None:
+    def _arrow_writes(self, system: Any, path: str, is_folder: bool = False) -> None:
         self._check_with_arrow(system, path)
-        self._note_made(path)
+        self._will_change(path, is_folder)
+        self._note_made(_arrow_server(system), path)
 
     def _check_with_arrow(self, system: Any, path: str) -> None:
         if not self._effects.is_fenced:
@@ -239,11 +243,26 @@ class Buckets:
         if not found[0].is_file:
             found = system.get_file_info(FileSelector(path, allow_not_found=True, recursive=True))
         for each in found:
-            if each.is_file and each.path not in self._effects.made:
+            if each.is_file and (_arrow_server(system), each.path) not in self._effects.made:
                 writes.overreach()
 
 
-def _as_if_uploaded() -> dict[str, Any]:
+def _server(endpoint: str | None) -> str:
+    """A bucket's name means the same at all of AWS's endpoints."""
+    host = (endpoint or "").rpartition("://")[2].rstrip("/").lower()
+    return "" if host.endswith(".amazonaws.com") else host
+
+
+def _arrow_server(system: Any) -> str:
+    """Arrow shows its options only to pickle. Without that one, it goes by these variables."""
+    given = system.__reduce__()[1][0]["endpoint_override"]
+    return _server(given or os.getenv("AWS_ENDPOINT_URL_S3") or os.getenv("AWS_ENDPOINT_URL"))
+
+
+def _as_if_uploaded(request: Any) -> dict[str, Any]:
+    """What a task does next may hang on whether a conditional write succeeds."""
+    if "IfNoneMatch" in request or "IfMatch" in request:
+        writes.overreach()
     tag = {"ETag": '""'}
     copies = {"CopyObjectResult": tag, "CopyPartResult": tag}
     return {**tag, **copies, "UploadId": "replay", "ResponseMetadata": {"HTTPStatusCode": 200}}

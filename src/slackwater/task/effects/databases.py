@@ -12,6 +12,7 @@ from contextlib import closing
 from functools import partial, wraps
 from typing import TYPE_CHECKING, Any
 
+from slackwater.protocol.tasks import SERVERS
 from slackwater.system import writes
 from slackwater.system.imports import after_import
 from slackwater.task.effects.statements import Tables, changes_of
@@ -23,7 +24,7 @@ if TYPE_CHECKING:
 _LISTING = "select table_name from information_schema.tables"
 _LISTINGS = dict.fromkeys(("mysql", "mariadb"), _LISTING)
 _LISTINGS["postgresql"] = "select relname from pg_class where relpersistence <> 't'"
-_IN_FILES = "sqlite", "duckdb"
+IN_FILES = "sqlite", "duckdb"
 
 
 class Databases:
@@ -36,7 +37,7 @@ class Databases:
     def _check(self, server: object, text: str, dialect: str, tables: Tables | None) -> set[object]:
         """Returns the tables that are the run's own, if the statement succeeds."""
         effects, new = self._effects, set[object]()
-        if effects.is_fenced and dialect not in _IN_FILES:
+        if effects.is_fenced and dialect not in IN_FILES:
             for table, is_new in changes_of(text, dialect, tables):
                 if not (is_new or (server, table) in new or (server, table) in effects.made):
                     writes.overreach()
@@ -45,7 +46,9 @@ class Databases:
         # A bulk load's statements are long.
         if not self.has_marked and any(changes_of(text, dialect)):
             self.has_marked = True
-            with effects.guarding(dialect in _IN_FILES):
+            if dialect not in IN_FILES:
+                writes.note_changed(SERVERS)
+            with effects.guarding(dialect in IN_FILES):
                 effects.note_send()
         return new
 

@@ -1,36 +1,70 @@
-"""Logs the objects and tables that a script changes, which the gate can't see."""
+"""Tells a script's driver of the changes that the gate can't see, and keeps its logs out of it."""
 
 from __future__ import annotations
 
+import os
 from contextlib import nullcontext
+from functools import wraps
 from types import SimpleNamespace
 from typing import Any
 
-from slackwater.system.changes import WRITTEN, ask_to_remove, log_change
+from slackwater.protocol.scripts import CHANGES_VARIABLE
+from slackwater.protocol.tasks import SERVERS
+from slackwater.system import writes
+from slackwater.system.changes import REMOVED, WRITTEN, log_write, tell_driver
+from slackwater.system.imports import after_import
 from slackwater.task.effects.buckets import Buckets
-from slackwater.task.effects.databases import Databases
+from slackwater.task.effects.databases import IN_FILES, Databases
 from slackwater.task.effects.statements import changes_of
 
 
+def _log(name: str, version: str = "") -> None:
+    """What has no version is never taken for the same as in an earlier run."""
+    log_write(
+        os.environ[CHANGES_VARIABLE], WRITTEN, name, (version.encode() or os.urandom(8)).hex()
+    )
+
+
 class _Buckets(Buckets):
-    def _note_made(self, path: str) -> None:
-        log_change(WRITTEN, path)
+    def _will_change(self, path: str, is_folder: bool = False) -> None:
+        tell_driver(REMOVED, "" if is_folder else path)
 
-    def _will_remove(self, path: str) -> None:
-        ask_to_remove(path)
+    def _note_made(self, server: str, path: str, version: str = "") -> None:
+        if not path.endswith("/"):
+            _log(path, version)
 
-    def _note_removed(self, path: str) -> None:
+    def _note_removed(self, server: str, path: str) -> None:
         """The driver knows."""
 
-    def _note_read(self, path: str, signature: str = "") -> None:
+    def _note_read(self, server: str, path: str, signature: str = "") -> None:
         """No reader asks."""
 
 
 class _Databases(Databases):
     def _check(self, server: object, text: str, dialect: str, tables: Any) -> set[object]:
-        if any(changes_of(text, dialect)):
-            ask_to_remove()
+        """The gate sees the files of those that have no server."""
+        if dialect not in IN_FILES and not all(each.is_new for each in changes_of(text, dialect)):
+            tell_driver(REMOVED, SERVERS)
+            _log("a table")
         return set()
+
+
+def _watch_deletes(module: Any) -> None:
+    """Those of botocore, which has connections of its own, are judged by their objects."""
+    send = module.HTTPConnection.putrequest
+
+    @wraps(send)
+    def tell_and_send(connection: Any, method: Any, *args: Any, **kwargs: Any) -> Any:
+        if str(method).upper() == "DELETE" and type(connection).__module__ != "botocore.awsrequest":
+            tell_driver(REMOVED, SERVERS)
+        return send(connection, method, *args, **kwargs)
+
+    module.HTTPConnection.putrequest = tell_and_send
+
+
+def _exempt_logs(module: Any) -> None:
+    for name in "__init__", "handle":
+        setattr(module.FileHandler, name, writes.exempt()(getattr(module.FileHandler, name)))
 
 
 def watch() -> None:
@@ -39,3 +73,5 @@ def watch() -> None:
     )
     _Buckets(unfenced)
     _Databases(unfenced)
+    after_import("http.client", _watch_deletes, needed_by="http.client")
+    after_import("logging", _exempt_logs, needed_by="logging")

@@ -25,7 +25,7 @@ from typing import Any
 
 from slackwater.protocol.base import REPLAYS, Fence
 from slackwater.protocol.slots import stand_ins_of
-from slackwater.protocol.tasks import MOST_WROTE, UNSEEN_FILES, path_digest
+from slackwater.protocol.tasks import ADDED, MOST_WROTE, SERVERS, UNSEEN_FILES, path_digest
 from slackwater.system import listings, writes
 from slackwater.system.gate_page import GATE_VARIABLE
 from slackwater.system.imports import after_import
@@ -52,7 +52,13 @@ _FREE = (  # nobody's output, so a second run may do as it likes
 )
 _DRAFTS = "/.slackwater-"  # of Dask's writers. Those of a finished one are other jobs' by now
 _CACHES = ("\n/dev/", "\n{home}/")  # it may write over these, but not remove them
-_LOGS = ("-wal", ".wal", "-shm", "-journal")  # what SQLite and DuckDB add to a database's name
+_LOGS = tuple(map(os.fsencode, writes.LOG_SUFFIXES))
+# A send by any other native library may be a change. Python's sockets and Arrow are watched from
+# above, and so are these drivers of databases, under SQLAlchemy and psycopg2.
+_KNOWN_SENDERS = (
+    *("/_socket.", "/uvloop/", "/libarrow"),
+    *("/libpq", "/_psycopg", "/libmariadb", "/libmysql", "odbc"),
+)
 
 _is_guarded = ContextVar("is_guarded", default=False)
 
@@ -80,11 +86,13 @@ class Effects:
         page = writes.page = self._allowance.page
         _fill(page.free_paths, _listed(*self._free, _DRAFTS))
         _fill(page.cache_paths, self._caches)
-        _fill(page.log_suffixes, _listed(*_LOGS))
-        page.preload = self._preload
+        _fill(page.log_suffixes, _listed(*writes.LOG_SUFFIXES))
+        _fill(page.known_senders, _listed(*_KNOWN_SENDERS))
+        page.sets_up, page.preload = 0, self._preload
         page.address = os.fsencode(f"{GATE_VARIABLE}={os.environ[GATE_VARIABLE]}")
 
-    def begin_task(self, fence: Fence) -> None:
+    def begin_task(self, fence: Fence, sets_up: bool = False) -> None:
+        """Set-up also answers for what plugins have changed since the last report."""
         page = self._allowance.page
         listings.outdate()
         if fence or page.fence:
@@ -93,8 +101,18 @@ class Effects:
             page.effects = page.files_left = page.has_appended = page.has_sent = 0
             ctypes.memset(page.made, 0, ctypes.sizeof(page.made))
         self.made.clear()
-        page.changed.size = 0
+        if not sets_up:
+            page.changed.size = 0
         self._databases.has_marked = False
+
+    @contextlib.contextmanager
+    def setting_up(self) -> Iterator[None]:
+        """For plugins, which are set up between tasks."""
+        _gate.slackwater_watch_set_up()
+        try:
+            yield
+        finally:
+            self._allowance.page.sets_up = 0
 
     def _begin_second_run(self, fence: Fence) -> None:
         page = self._allowance.page
@@ -103,7 +121,7 @@ class Effects:
         local = os.path.realpath(worker.folder.path)
         page.scratch = os.fsencode(local)
         page.stand_ins = os.fsencode(f"{os.path.dirname(local)}/{stand_ins_of(os.getpid())}")
-        page.fence, page.own_count = fence, 0
+        page.fence, page.own_count, page.passed_guard = fence, 0, 0
         _gate.slackwater_guard_maps()
         if self.has_replayed:
             _fill(page.free_paths, _listed(*self._free))
@@ -123,13 +141,26 @@ class Effects:
         page = self._allowance.page
         return bool(page.files_left > 0 or (page.has_appended and not keeps_results))
 
-    def changed_files(self) -> bytes:
-        """See `Done.wrote`."""
-        if not (changed := self._allowance.page.changed).size:
+    def changed_files(self, sets_up: bool = False) -> bytes:
+        """See `Done.wrote`. Set-up's programs and requests are taken to clear nothing."""
+        page, changed = self._allowance.page, self._allowance.page.changed
+        if not (changed.size or page.effects):
             return b""
-        wrote = b"".join(map(path_digest, dict.fromkeys(changed.listed())))
-        is_whole = len(wrote) <= MOST_WROTE and changed.size <= len(changed.text)
-        return wrote if is_whole else wrote[:MOST_WROTE] + UNSEEN_FILES
+        names = dict.fromkeys(each for each in changed.listed() if each or not sets_up)
+        logs = [each for each in names if each.endswith(_LOGS)]  # whose databases may stay open
+        if not (page.effects or page.has_appended or logs or sets_up):  # they are all caches
+            return b""
+        for log in logs:
+            names[log.removesuffix(next(filter(log.endswith, _LOGS)))] = None
+            names |= {ADDED.encode(): None} if page.effects else {}
+        if changed.size > len(changed.text) or len(names) * len(UNSEEN_FILES) > MOST_WROTE:
+            names = {each: None for each in (b"", ADDED.encode()) if not each or each in names}
+        if page.has_sent and not sets_up:
+            names |= dict.fromkeys((SERVERS.encode(), ADDED.encode()))
+        if page.has_appended and page.effects:
+            names[ADDED.encode()] = None
+        changed.size = 0
+        return b"".join(map(path_digest, names))
 
     def clear_stand_ins(self) -> bool:
         """Deletes those that hide real files. False if others are left, so the process must go.
@@ -169,6 +200,7 @@ class Effects:
 
     def note_send(self) -> None:
         page = self._allowance.page
+        writes.acts_for_real()
         page.effects += 1
         page.has_sent |= not _is_guarded.get()
 

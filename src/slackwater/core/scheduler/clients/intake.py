@@ -236,12 +236,13 @@ class Intake:
             submit.files = self._files_for(session, submit)
             submit.named_at = self._cluster.now
             if submit.script and not self._recall.heritage.admits(session, submit):
-                submit.script, submit.file_notes = 0, b""
+                submit.script, submit.notes, submit.dropped = 0, b"", []
                 submit.names = submit.names if submit.recalled else b""
             blob = batch_row(submit, specs.packed, len(specs.keys))
             uploaded = sum(size for _, size in specs.uploaded_literals())
             if objection := self._quota.objection(session.principal, len(blob), uploaded):
                 raise NoRoom(objection)
+            self._recall.heritage.submitted(session, submit, specs)
             self._durable.commit_batch(specs, blob)
             recalled = session.jobs[submit.job].recalled
             for outcome in submit.recalled.keys() & OUTCOMES.values():

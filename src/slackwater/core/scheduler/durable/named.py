@@ -13,6 +13,7 @@ from slackwater.core.state.records import Batch, Job, Result, Task
 from slackwater.core.state.stored import Shelf, StoredCache
 from slackwater.protocol.clients import Submit
 from slackwater.protocol.recall import FORM_BYTES, NAMED
+from slackwater.protocol.tasks import UNSEEN_FILES
 
 BATCH_COST, JOB_COST = 20, 500  # in tasks, for the memory that their records take
 
@@ -25,7 +26,8 @@ class NamedBatch:
     at: float
     script: int
     run: int
-    file_notes: bytes
+    notes: bytes  # none if the release that stored it did not list what tasks wrote
+    dropped: list[tuple[int, int]]
     is_cached: bool = False
 
 
@@ -37,6 +39,11 @@ class Record:
     jobs: set[Job] = field(default_factory=set)
     cost: int = 0
     saved: int = 0  # bytes of the values that it has fetched, since this scheduler began
+    wrote: dict[int, set[bytes]] = field(default_factory=dict)  # by run, as in `Done.wrote`
+    once: list[Task] = field(default_factory=list)
+
+    def written_since(self, run: int) -> set[bytes]:
+        return set[bytes]().union(*(each for its, each in self.wrote.items() if its >= run))
 
 
 @dataclass(slots=True)
@@ -76,17 +83,21 @@ class Named:
                 yield task, name, basis
 
     def batch_added(self, batch: Batch, submit: Submit, job: Job) -> None:
-        said = submit.names, submit.named_at, submit.script, submit.run, submit.file_notes
-        named = self.batches[batch.key] = NamedBatch(batch, job, *said)
+        said = submit.names, submit.named_at, submit.script, submit.run, submit.notes
+        named = self.batches[batch.key] = NamedBatch(batch, job, *said, submit.dropped)
         if submit.script:
             record = self.records.setdefault(submit.script, Record())
             record.cost += len(batch.keys) + BATCH_COST + JOB_COST * (job not in record.jobs)
             record.batches[batch.key] = named
             record.jobs.add(job)
-            self._cluster.recorded.add(batch.key)
+            self._cluster.recorded[batch.key] = wrote = record.wrote.setdefault(submit.run, set())
+            if not submit.notes:
+                wrote.add(UNSEEN_FILES)
         cache = self.cache_of(submit.user)
         for task, name, _ in self.tasks_in(named):
             task.result.mentions += bool(submit.script)
+            if submit.script and task.is_once:
+                self.records[submit.script].once.append(task)
             if task.options is not None and task.options.cache:
                 named.is_cached = True
                 cache.keys[name], cache.latest[name[:FORM_BYTES]] = task.key, name
@@ -101,7 +112,7 @@ class Named:
     def batch_gone(self, key: int) -> None:
         if (named := self.batches.pop(key, None)) is None:
             return
-        self._cluster.recorded.discard(key)
+        self._cluster.recorded.pop(key, None)
         if record := self.records.get(named.script):  # only a standby has yet to let it go
             record.batches.pop(key, None)
             if not record.batches:

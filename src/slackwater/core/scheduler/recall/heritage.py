@@ -2,52 +2,50 @@
 
 from __future__ import annotations
 
-from collections.abc import Generator
+from array import array
+from bisect import bisect_right
+from collections.abc import Generator, Iterator
 from dataclasses import dataclass, field
+from itertools import accumulate
 
 from slackwater.config.limits import KIB, MIB
 from slackwater.core.scheduler.durable import Durable
+from slackwater.core.scheduler.durable.named import NamedBatch
+from slackwater.core.scheduler.durable.resuming import Resuming
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.state.records import RUNNING, Result, Session, Task
+from slackwater.core.state.specs import Specs
 from slackwater.protocol.base import Cause, session_of
 from slackwater.protocol.clients import Submit
-from slackwater.protocol.recall import FORM_BYTES, MOST_RECORDED, Finding
-from slackwater.protocol.tasks import UNSEEN_FILES
+from slackwater.protocol.recall import FORM_BYTES, MOST_RECORDED, Changed, Finding, Past
+from slackwater.protocol.tasks import ADDED, digests_in, path_digest, reaches
 
 MOST_SAVED, LEAST_SAVED = 256 * MIB, 64 * KIB  # of what one fetches, in all and each
 # For which a task that was running when its script was lost may go on, before the next run begins.
 GRACE_SECONDS, ONCE_SECONDS = 10.0, 3_600.0
 
+UNRECORDED = "it submitted tasks from another process, or more than the scheduler can keep track of"
+BY_SET_UP = "its plugin or its call of `run` changed what its tasks had written"
+_ADDED = path_digest(ADDED.encode())
+
 Entry = tuple[int, int]  # a key and a basis
+Entered = tuple[Task, bytes, int]  # with its name and its basis
 
 
 @dataclass(slots=True)
 class Index:
-    """The tasks of the runs before this one."""
+    """The tasks of the runs before this one, by their forms: files and modules don't count."""
 
     run: int
-    first: dict[bytes, Entry] = field(default_factory=dict)  # by name
+    first: dict[bytes, Entry] = field(default_factory=dict)
     further: dict[bytes, list[Entry]] = field(default_factory=dict)
-    left: int = 0  # their number, less the names that this run has looked for
-    effects: set[int] = field(default_factory=set)  # finished, and not yet taken over
     askers: dict[Session, None] = field(default_factory=dict)
-
-    @property
-    def is_outdated(self) -> bool:
-        """A task that no earlier run had has changed something, which later ones may read."""
-        return any(each.has_effects for each in self.askers)
 
     def find(self, name: bytes, repeat: int) -> Entry | None:
         if not repeat:
-            return self.first.get(name)
-        further = self.further.get(name, ())
+            return self.first.get(name[:FORM_BYTES])
+        further = self.further.get(name[:FORM_BYTES], ())
         return further[repeat - 1] if repeat <= len(further) else None
-
-
-def _has_failed(task: Task) -> bool:
-    """Itself, and not through an input."""
-    error = task.result.error
-    return error is not None and error.task == task.name and error.cause is not Cause.CANCELLED
 
 
 class Heritage:
@@ -64,7 +62,9 @@ class Heritage:
         self._indexes: dict[int, Index] = {}  # these are by script
         self._held: dict[int, dict[int, Result]] = {}
         self._running: dict[Result, tuple[int, float]] = {}  # held, with its script and until when
-        engine.printing.heir = self._heir
+        self._orphaned: set[tuple[int, str]] = set()  # those that then raised, with their scripts
+        self._resuming = Resuming(engine.cluster, durable)
+        engine.printing.heir, engine.keeping.set_up_wrote = self._heir, self._set_up_wrote
 
     def _heir(self, key: int) -> Session | None:
         task = self._cluster.tasks.get(key)
@@ -85,6 +85,29 @@ class Heritage:
         if record and job and job.declared:
             has_room = job in record.jobs
         return has_room and self._engine.quota.has_slack(session.principal, 0)
+
+    def submitted(self, session: Session, submit: Submit, specs: Specs) -> None:
+        """A later run could not tell that work which is not on record has been done."""
+        for script in () if submit.script else self._restartable(session):
+            marked = [(each.name, each.options) for each in specs.unusual if each.options]
+            if marked and all(its.sets_up or its.incidental for _, its in marked):
+                continue
+            for name, its in marked:
+                if its.once and not (its.alone or its.is_call):
+                    self._resuming.note_once(script, name)
+            if self.is_own(script, session):
+                self._resuming.undo(script, UNRECORDED)
+
+    def _restartable(self, session: Session) -> list[int]:
+        """The scripts that it is a client of, or is in a task of."""
+        scripts = ((key, self._scripts.all[key]) for key in self._scripts.live)
+        return [key for key, each in scripts if each.restarts and session.number in each.clients]
+
+    def _set_up_wrote(self, session: Session, wrote: bytes) -> None:
+        for script in self._restartable(session):
+            changed, written = digests_in(wrote), self._resuming.written(script)
+            if self.is_own(script, session) and reaches(changed, written):
+                self._resuming.undo(script, BY_SET_UP)
 
     def script_of(self, task: Task, session: Session) -> int:
         """That of which both are, or 0."""
@@ -115,68 +138,85 @@ class Heritage:
                     seconds = ONCE_SECONDS if task.is_once else GRACE_SECONDS
                     self._running[result] = script, self._cluster.now + seconds
 
+    def _standing(self, script: int, run: int) -> Iterator[tuple[NamedBatch, list[Entered]]]:
+        """Each batch before this run, with those of its tasks that no run has dropped."""
+        record, first = self._named.records.get(script), self._scripts.all[script].first_run
+        batches = [e for e in (record.batches.values() if record else ()) if first <= e.run < run]
+        spans = sorted(span for each in batches for span in each.dropped)
+        starts, ends = [start for start, _ in spans], [*accumulate((e for _, e in spans), max)]
+
+        def stands(task: Task) -> bool:
+            at = bisect_right(starts, task.key)
+            return not (at and task.key <= ends[at - 1])
+
+        for named in sorted(batches, key=lambda each: (each.at, each.batch.key)):
+            yield named, [each for each in self._named.tasks_in(named) if stands(each[0])]
+
     def index(self, script: int, run: int) -> Generator[None, None, Index]:
         if (index := self._indexes.get(script)) and index.run == run:
             return index
-        index, record = Index(run), self._named.records.get(script)
-        batches = [each for each in record.batches.values() if each.run < run] if record else []
-        for count, named in enumerate(sorted(batches, key=lambda each: (each.at, each.batch.key))):
-            for task, name, basis in self._named.tasks_in(named):
-                if (finding := self.finding(script, task)) is not None:
-                    index.left += 1
-                    if finding is Finding.HAD_EFFECT:
-                        index.effects.add(task.key)
-                    if index.first.setdefault(name, entry := (task.key, basis)) is not entry:
-                        index.further.setdefault(name, []).append(entry)
+        index = Index(run)
+        for count, (named, tasks) in enumerate(self._standing(script, run)):
+            for task, name, basis in tasks:
+                form, entry = name[:FORM_BYTES], (task.key, basis)
+                if index.first.setdefault(form, entry) is not entry:
+                    index.further.setdefault(form, []).append(entry)
             if len(named.batch.keys) > 100 or count % 100 == 99:
                 yield
         self._indexes[script] = index
         return index
 
-    def written(self, script: int) -> Generator[None, None, bytes]:
-        """A task that has neither returned nor raised may have changed any file."""
-        record, wrote, digests = self._named.records.get(script), self._cluster.wrote, set[bytes]()
-        for count, named in enumerate(list(record.batches.values()) if record else []):
-            for task, _, _ in self._named.tasks_in(named):
-                error = task.result.error
-                if not (
-                    task.made or task.result.literal or (error and error.cause is Cause.RAISED)
-                ):
-                    digests.add(UNSEEN_FILES)
-                digests.add(wrote.get(task.key, b""))
+    def past(self, script: int, run: int) -> Generator[None, None, Past]:
+        keys, effects, adder, notes = list[int](), array("q"), "", dict[bytes, None]()
+        for count, (named, tasks) in enumerate(self._standing(script, run)):
+            notes[named.notes] = None
+            for task, _, _ in tasks:
+                keys.append(task.key)
+                if self._had_effect(task):
+                    effects.append(task.key)
+                    if not (adder or task.is_repeatable) and (self._adds(task) or not named.notes):
+                        adder = task.name
             if len(named.batch.keys) > 100 or count % 100 == 99:
                 yield
-        return b"".join(sorted(digests))
+        packed = array("q", sorted(keys)).tobytes(), effects.tobytes()
+        return Past(*packed, adder, [*filter(None, notes)], self.undone(script, run))
 
-    def spent(self, script: int) -> Generator[None, None, bytes]:
-        record, forms = self._named.records.get(script), bytearray()
-        for count, named in enumerate(list(record.batches.values()) if record else []):
-            for task, name, _ in self._named.tasks_in(named):
-                if task.is_once and (task.made or _has_failed(task)):
-                    forms += name[:FORM_BYTES]
-            if len(named.batch.keys) > 100 or count % 100 == 99:
-                yield
-        return bytes(forms)
+    def _had_effect(self, task: Task) -> bool:
+        is_declared = (task.made and task.is_writer) or self._resuming.is_spent(task)
+        return is_declared or task.has_effect or task.key in self._cluster.wrote
 
-    def finding(self, script: int, task: Task) -> Finding | None:
-        """None if it is of no use. A `once` task that has failed stays so."""
-        result, undone = task.result, self._scripts.all[script].undone
-        has_effect = task.has_effect or task.is_writer
-        if has_effect and task.key <= undone.get(session_of(task.key), 0):
-            return None
-        if result.error is not None:
-            return Finding.HAD_EFFECT if task.is_once and _has_failed(task) else None
+    def _adds(self, task: Task) -> bool:
+        is_append = task.options is not None and task.options.opens
+        return is_append or _ADDED in digests_in(self._cluster.wrote.get(task.key, b""))
+
+    def changed(self, script: int, sent: list[int]) -> Changed:
+        record = self._named.records.get(script)
+        is_busy = not all(key in self._cluster.tasks for key in sent)
+        is_busy |= record is not None and any(job.active for job in record.jobs)
+        return Changed(b"".join(sorted(self._resuming.written(script))), is_busy)
+
+    def undone(self, script: int, run: int) -> str:
+        stored = self._scripts.all[script]
+        return stored.undone if stored.first_run >= run else ""
+
+    def finding(self, script: int, task: Task) -> Finding:
+        """What a task raised stands, as the script may have gone on by it."""
+        result, error = task.result, task.result.error
+        if error is not None:
+            has_raised = error.cause is Cause.RAISED and (script, error.task) not in self._orphaned
+            stands = has_raised or self._resuming.is_spent(task)
+            return Finding.HAD_EFFECT if stands else Finding.STOPPED
         if not task.made:
             return Finding.UNFINISHED
-        if has_effect:
+        if task.has_effect or task.is_writer:
             return Finding.HAD_EFFECT
         if result.ready or result.is_at_scheduler or task.active:
             return Finding.AT_HAND
         return Finding.FETCHED if result.delivered and not result.children else Finding.FREED
 
-    def taken(self, script: int, keys: list[int]) -> None:
+    def taken(self, script: int, keys: list[int], is_last: bool) -> None:
         """The run now holds whichever of these tasks' results it needs."""
-        if (index := self._indexes.get(script)) and (index.left <= 0 or index.is_outdated):
+        if is_last:
             return self._let_go_of_all(script)
         held = self._held.get(script, {})
         for task in filter(None, map(self._cluster.tasks.get, keys if held else ())):
@@ -208,15 +248,19 @@ class Heritage:
         for result, (script, until) in list(self._running.items()):
             if result.task.state != RUNNING or self._cluster.now > until:
                 del self._running[result]
+                if result.error is not None:
+                    self._orphaned.add((script, result.task.name))
                 if not result.ready and result.key in self._held.get(script, ()):
                     del self._held[script][result.key]
                     self._lifecycle.let_go(result)
         for script in [each for each in self._named.records if each not in self._scripts.live]:
             self._let_go_of_all(script)
             self._indexes.pop(script, None)
+            self._orphaned = {each for each in self._orphaned if each[0] != script}
             self._lifecycle.chores.start(self._named.let_go(self._named.records.pop(script)))
-        for script in list(self._held) if self._engine.capacity.holds_any_back else ():
-            if self._scripts.all[script].runner:  # and may be waiting for their room
+        for script in list(self._held):
+            stored, lacks_room = self._scripts.all[script], self._engine.capacity.holds_any_back
+            if stored.runner and (lacks_room or stored.first_run >= stored.runs):
                 self._let_go_of_all(script)
 
     def _let_go_of_all(self, script: int) -> None:

@@ -21,7 +21,6 @@ from slackwater.protocol.recall import FOUND, NAME, Finding
 
 SLICE = 20_000  # names that are looked for in one turn
 PATIENCE_SECONDS = 60.0  # for another client's submission, after which the work is done twice
-OUTDATED = "a task that its earlier runs did not have has had side effects"
 
 
 @dataclass(slots=True)
@@ -49,19 +48,15 @@ class Recall:
         match step:
             case steps.Survey():
                 return self._surroundings(asker, script)
-            case steps.Notes():
-                record = self._durable.named.records.get(script)
-                batches = sorted(record.batches.values(), key=lambda e: e.at) if record else []
-                return b"".join(each.file_notes for each in batches)
-            case steps.Written():
-                return (yield from self.heritage.written(script))
-            case steps.Spent():
-                return (yield from self.heritage.spent(script))
+            case steps.Earlier(_, run):
+                return (yield from self.heritage.past(script, run))
+            case steps.Written(_, sent):
+                return self.heritage.changed(script, sent)
             case steps.Look():
                 return (yield from self._look(asker, step))
-            case steps.Taken(number, outcomes):
+            case steps.Taken(number, outcomes, is_last):
                 if claim := self._end_claim(asker, number):
-                    self.heritage.taken(claim.script, claim.inherited)
+                    self.heritage.taken(claim.script, claim.inherited, is_last)
                     known = outcomes.keys() & steps.OUTCOMES.values()
                     counts = {each: outcomes[each] for each in sorted(known)}
                     self._durable.named.cache_of(asker.user).outcomes.update(counts)
@@ -87,21 +82,18 @@ class Recall:
         while self._is_claimed(asker, wanted):
             yield
         claim.since, claim.wanted = self._cluster.now, wanted
-        is_outdated = index is not None and index.is_outdated
         cache, findings = self._durable.named.cache_of(asker.user), bytearray()
-        repeats, is_repeating = array("I", look.repeats), False
+        repeats = array("I", look.repeats)
         for at, name in enumerate(names):
             if at % SLICE == SLICE - 1:
                 yield
             if self._claims.get((asker, look.number)) is not claim:
                 raise OrderFailed("that submission has been given up")
             entry = index.find(name, repeats[at]) if index else None
-            if entry and is_outdated:
-                entry, is_repeating = None, True
             task = self._cluster.tasks.get(entry[0]) if entry else None
-            if entry and task and (finding := self.heritage.finding(look.script, task)) is not None:
+            if entry and task:
                 claim.inherited.append(task.key)
-                findings += FOUND.pack(*entry, finding)
+                findings += FOUND.pack(*entry, self.heritage.finding(look.script, task))
                 continue
             result, finding = self.caching.find(cache, name) if name in wanted else _NEW
             if result is not None:
@@ -109,12 +101,8 @@ class Recall:
                 self._engine.lifecycle.hold(result)
                 self._engine.lifecycle.activate(result)
             findings += FOUND.pack(result.key if result else 0, 0, finding)
-        if index is None:
-            return steps.Found(bytes(findings))
-        why = OUTDATED if is_outdated and (is_repeating or index.effects) else ""
-        index.effects.difference_update(claim.inherited)
-        index.left -= len(claim.inherited)
-        return steps.Found(bytes(findings), is_outdated or index.left <= 0, why)
+        undone = self.heritage.undone(look.script, look.run) if index else ""
+        return steps.Found(bytes(findings), undone)
 
     def _is_claimed(self, asker: Session, wanted: set[bytes]) -> bool:
         """Whether another submission of its user's is about to bring some of these."""

@@ -9,6 +9,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from slackwater.core.scheduler.durable import Durable
+from slackwater.core.scheduler.durable.resuming import Resuming
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.placement.constraints import candidates
 from slackwater.core.scheduler.scripts.output import Output
@@ -16,7 +17,7 @@ from slackwater.core.state.facts import Begun, Fact
 from slackwater.core.state.records import RESERVING, RUNNING, Session, Task
 from slackwater.core.state.stored import Shelf, StoredScript
 from slackwater.protocol.base import Cause, Failure, session_of
-from slackwater.protocol.scripts import ScriptNotStored, exit_words
+from slackwater.protocol.scripts import CannotResume, ScriptNotStored, StartOver, exit_words
 
 MOST_ENDED = 10_000  # records
 LEAST_AGE = 86_400.0  # for which one is kept, however short the history is
@@ -39,6 +40,7 @@ class Drivers:
         self._durable = durable
         self._rows = durable.scripts
         self._output = output
+        self.resuming = Resuming(engine.cluster, durable)
         self._swept = self._cluster.now
         self.ending: dict[int, StoredScript] = {}  # as they were, until their ends are on record
         engine.last_work.script_clients = self._clients_of
@@ -96,6 +98,9 @@ class Drivers:
             self._stop_work(script)
             self.stop_clock(key)
             self.change(key, runner=0, reason=self._why_lost(script, failure))
+            if why := _raised(failure, StartOver):  # which uses up none of its restarts
+                self.resuming.undo(key, why)
+                self.change(key, restarts=script.restarts + 1)
             self._review(key, self._rows.all[key], task)
         elif self._was_not_stored(task, failure) and self._turn_elsewhere(task):
             self._engine.retries.retry([task.result])
@@ -103,12 +108,19 @@ class Drivers:
             reason = script.reason or f"its driver failed: {_gist(failure)}"
             if script.runs and script.tries:
                 reason += f", and its next driver failed: {_gist(failure)}"
-            if error := task.group.job.error:
-                error.text = reason  # for the history and the dashboard
-            self._end(key, reason=reason)
-        elif not self._is_working(script):
+            self._fail(task, reason)
+        elif self._is_working(script):
+            return
+        elif objection := self.resuming.objection(key):
+            self._fail(task, f"{script.reason}. {objection}")
+        else:
             self.change(key, tries=script.tries + 1)
             self._engine.retries.retry([task.result])
+
+    def _fail(self, driver: Task, reason: str) -> None:
+        if error := driver.group.job.error:
+            error.text = reason  # for the history and the dashboard
+        self._end(driver.key, reason=reason)
 
     def _watch(self, script: StoredScript, task: Task) -> None:
         """A lost `once` task fails when it is next to be sent, but there may be no place for it."""
@@ -126,7 +138,7 @@ class Drivers:
         """By one worker. What has had no room anywhere has already waited for `full_timeout`."""
         if failure.cause is Cause.NO_ROOM:
             return not self._engine.capacity.has_nowhere_for(task)
-        return failure.cause is Cause.RAISED and failure.text.startswith(ScriptNotStored.__name__)
+        return bool(_raised(failure, ScriptNotStored))
 
     def _turn_elsewhere(self, task: Task) -> bool:
         """Whether another worker could take it. Only if none could is it a false start."""
@@ -141,6 +153,7 @@ class Drivers:
     def _may_restart(self, task: Task, script: StoredScript, failure: Failure) -> bool:
         """A `once` task fails if it may have begun, but the record knows whether the script has."""
         is_mishap = failure.cause is Cause.CRASHED or self._was_not_stored(task, failure)
+        is_mishap |= bool(_raised(failure, StartOver))
         if not is_mishap or self._cluster.begun.get(task.key) == Begun.SINCE_BACKUP:
             return False
         return script.runs <= script.restarts and script.tries < MOST_FALSE_STARTS
@@ -148,6 +161,10 @@ class Drivers:
     def _why_lost(self, script: StoredScript, failure: Failure) -> str:
         where = f"its worker {script.worker} on {script.host}"
         worker = self._cluster.workers.get(script.worker)
+        if _raised(failure, StartOver):
+            return f"run {script.runs} could not go on from the one before"
+        if why := _raised(failure, CannotResume):
+            return why
         if script.had_notice:
             return f"{where} was told to stop, and did so before the script had ended"
         if worker is None or worker.process != script.process:
@@ -195,6 +212,12 @@ class Drivers:
     def _forget(self, key: int) -> None:
         self._output.forget(key)
         self._durable.commit(Shelf.SCRIPT, key, None)
+
+
+def _raised(failure: Failure, kind: type[Exception]) -> str:
+    """What it says, if the driver raised that."""
+    name, _, text = failure.text.partition(": ")
+    return text if failure.cause is Cause.RAISED and name == kind.__name__ else ""
 
 
 def _gist(failure: Failure) -> str:

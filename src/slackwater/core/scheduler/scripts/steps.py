@@ -67,19 +67,13 @@ class Scripts:
                 self._check_runner(key, runner)
                 self.drivers.change(key, code=code)
                 self.drivers.stop_clock(key, seconds)
-            case steps.Undone(key, runner, place, sent):
+            case steps.Undone(key, runner, why):
                 self._check_runner(key, runner)
-                self._undone(key, runner, place, sent)
+                self.drivers.resuming.undo(key, why)
+            case steps.Changing(key, runner, digests):
+                self._check_runner(key, runner)
+                self.drivers.resuming.changing(key, digests)
         return None
-
-    def _undone(self, key: int, runner: int, place: int, sent: list[int]) -> None:
-        told_by, told = self._rows.all[key].undone_by
-        if told_by != runner or told < place:
-            record, undone = self._durable.named.records.get(key), dict(self._rows.all[key].undone)
-            batches = record.batches.values() if record else ()
-            for last in (*sent, *(max(each.batch.keys) for each in batches)):
-                undone[session_of(last)] = max(last, undone.get(session_of(last), 0))
-            self.drivers.change(key, undone=undone, undone_by=(runner, place))
 
     def _ended(self, ended: ScriptEnded) -> None:
         if self._is_runner(ended.key, ended.runner):
@@ -156,10 +150,10 @@ class Scripts:
                 clients=script.clients | {asker.number: True},  # it may have joined before Adopt
             )
         self._check_runner(key, step.runner)
-        runs = self._rows.all[key].runs
-        return steps.Permit(
-            script.job, runs, self._output.size(key), script.reason, script.restarts
-        )
+        script = self._rows.all[key]
+        undone = script.undone if script.first_run >= script.runs else ""
+        start = self._output.size(key)
+        return steps.Permit(script.job, script.runs, start, script.reason, script.restarts, undone)
 
     def _is_runner(self, key: int, runner: int) -> bool:
         return key in self._rows.live and 0 != runner == self._rows.all[key].runner

@@ -19,8 +19,18 @@ from slackwater.core.scheduler.tasks.saving import Saving
 from slackwater.core.scheduler.tasks.traces import elders, fenced_submitter
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts, Trace
-from slackwater.core.state.records import RUNNING, Result, Task
-from slackwater.protocol.tasks import MOST_WROTE, UNSEEN_FILES, ChildActed, Done, Erred
+from slackwater.core.state.records import RUNNING, Result, Session, Task
+from slackwater.protocol.tasks import (
+    ADDED,
+    MOST_WROTE,
+    UNSEEN_FILES,
+    ChildActed,
+    Done,
+    Erred,
+    path_digest,
+)
+
+_ANYTHING = UNSEEN_FILES + path_digest(ADDED.encode())
 
 
 class Keeping:
@@ -38,6 +48,7 @@ class Keeping:
         self._unsaved_bytes = 0
         self.precedence = Precedence(cluster, facts)
         self._missed: list[Done] = []
+        self.set_up_wrote: Callable[[Session, bytes], None] = lambda *_: None  # see Heritage
 
     def keep(self, task: Task, done: Done) -> None:
         """Its checksum has just been accepted. Past ALWAYS_KEPT_BYTES, an unmarked one is kept
@@ -91,9 +102,11 @@ class Keeping:
     def _note_files(self, task: Task, wrote: bytes) -> None:
         """For a script's next run, which asks whether its own tasks have changed a file."""
         cluster = self._cluster
+        if task.options is not None and task.options.sets_up:
+            return self.set_up_wrote(task.group.session, wrote)
         for each in (task, *elders(cluster, task)) if cluster.recorded else ():
             known = cluster.wrote.get(each.key, b"")
-            new = wrote if len(known) < MOST_WROTE else UNSEEN_FILES
+            new = wrote if len(known) < MOST_WROTE else _ANYTHING
             if each.batch.key in cluster.recorded and new not in known:
                 self._facts.record(each.result, Fact.WROTE, new)
 

@@ -7,12 +7,13 @@ from collections.abc import Callable, Iterator
 from slackwater.core.scheduler.tasks.lifecycle import Lifecycle
 from slackwater.core.scheduler.tasks.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.facts import Trace
+from slackwater.core.state.facts import Fact, Facts, Trace
 from slackwater.core.state.records import FORGOTTEN, RUNNING, Result, Session, Task, Wait, Worker
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.tasks import STOPPED_FOR_MEMORY, Restarting, effect_not_repeated
 
 NOBODY = -1  # in place of a worker's process
+_ANY_EFFECT = Trace.EFFECT | Trace.FILES | Trace.SENT
 
 
 class Offspring:
@@ -27,10 +28,20 @@ class Offspring:
         self._lifecycle = lifecycle
         self._stopping: dict[int, list[Task]] = {}  # by the key of the task that waits for that
         self._restarting: dict[int, tuple[Worker, Restarting]] = {}  # likewise
+        self._left: dict[int, list[Task]] = {}  # unfinished, by the key of a parent that has ended
 
     def leave(self, parent: Task) -> None:
         """Its run has got to its end, and its process may have a use for what it submitted."""
-        self._cluster.offspring.pop(parent.key, None)
+        if going := [each for each in self._cluster.offspring.pop(parent.key, ()) if each.active]:
+            self._left[parent.key] = going
+
+    def doubt(self, parent: Task) -> None:
+        """It has finished, and is about to run again. Children of its first run that are still
+        going may yet have any effect, so this run is fenced as if they had."""
+        children = *self._left.pop(parent.key, ()), *self._cluster.offspring.get(parent.key, ())
+        is_going = any(each.active and not each.is_incidental for each in children)
+        if is_going and not self._states.reruns.is_unfinished(parent):
+            Facts(self._cluster).record(parent.result, Fact.TRACES, _ANY_EFFECT)
 
     def stop(self, parent: Task) -> None:
         """It is about to run. If it had children, it waits until they have ended."""
@@ -83,6 +94,7 @@ class Offspring:
 
     def tick(self) -> None:
         self._cluster.prune_offspring()
+        self._left = {key: its for key, its in self._left.items() if _any_is_active(its)}
         for key, family in list(self._stopping.items()):
             for task in family:  # which grows. One that is spared keeps its own children
                 if not task.needed:
@@ -103,3 +115,10 @@ class Offspring:
     def _runs_unwanted(self, task: Task) -> bool:
         may_be_unwanted = task.active and (not task.needed or bool(self._states.called_off))
         return may_be_unwanted or task.key in self._cluster.waits
+
+
+def _any_is_active(tasks: list[Task]) -> bool:
+    """Forgets some of those that have ended."""
+    while tasks and not tasks[-1].active:
+        tasks.pop()
+    return bool(tasks)

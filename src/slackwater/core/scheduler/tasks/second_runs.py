@@ -66,6 +66,8 @@ class SecondRuns:
         """Whether a queued task may be sent to this worker. If not, it has been dealt with."""
         cluster, reruns = self._cluster, self._reruns
         self._states.waits.add_if_inherited(task.key)
+        if task.made:
+            self.offspring.doubt(task)
         # While its earlier run may yet go on, that needs its children.
         if task.key in cluster.offspring and task.key not in cluster.waits:
             self.offspring.stop(task)

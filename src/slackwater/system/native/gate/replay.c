@@ -92,6 +92,7 @@ enum use use_of(int folder, const char *path, int flags) {
     if (!(flags & (O_CREAT | O_TRUNC))) return FINDING;
     int saved = errno, is_absent = syscall(SYS_newfstatat, folder, path, &status, 0);
     errno = saved;
+    if (!is_absent && flags & O_EXCL) page->passed_guard = 1;
     return (is_absent ? flags & O_CREAT : S_ISREG(status.st_mode) && flags & (O_TRUNC | O_EXCL)) ? MAKING : FINDING;
 }
 

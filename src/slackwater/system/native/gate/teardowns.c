@@ -84,6 +84,8 @@ void vet_connected(int socket);
 EXPORT int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
     slackwater_connections++;
     struct sockaddr_storage copy;
+    int family = size ? address.__sockaddr__->sa_family : AF_UNSPEC;
+    if (family == AF_INET || family == AF_INET6) watch_connection(socket, __builtin_return_address(0));
     int outcome = NEXT(connect)(socket, routed(address.__sockaddr__, size, &copy), size);
     if (outcome == 0) vet_connected(socket);
     return outcome;

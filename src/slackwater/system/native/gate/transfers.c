@@ -174,15 +174,17 @@ EXPORT int posix_fallocate(int file, off_t at, off_t size) {
 EXPORT ssize_t sendto(int socket, const void *data, size_t size, int flags, __CONST_SOCKADDR_ARG address,
                       socklen_t length) {
     slackwater_connections += length > 0;
+    note_sending(socket);
     return TRANSFER(WHOLE, 1, done ? NEXT(send)(socket, data + done, part, flags & ~MSG_FASTOPEN)
                                    : NEXT(sendto)(socket, data, part, flags, address, length));
 }
 EXPORT ssize_t send(int socket, const void *data, size_t size, int flags) {
-    return TRANSFER(WHOLE, 1, NEXT(send)(socket, data + done, part, flags));
+    return note_sending(socket), TRANSFER(WHOLE, 1, NEXT(send)(socket, data + done, part, flags));
 }
 EXPORT ssize_t sendmsg(int socket, const struct msghdr *message, int flags) {
     const struct iovec *pieces = message->msg_iov;
     size_t count = message->msg_iovlen, size = size_of(pieces, count);
+    note_sending(socket);
     return TRANSFER_PIECES(WHOLE, 1, done && number ? NEXT(send)(socket, some->iov_base, part, flags & ~MSG_FASTOPEN)
                                                     : NEXT(sendmsg)(socket, message, flags));
 }

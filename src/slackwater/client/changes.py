@@ -1,0 +1,153 @@
+"""Judges each change that a script makes by itself, before it happens.
+
+One that reaches what its tasks have written means that their work no longer stands. If this run is
+still taking that work over, it is ended there. Otherwise the change waits until the scheduler has
+recorded that the next run must start over.
+
+The driver does this on its own connection, so any thread or program of the script may be the one
+that waits, whatever locks it holds.
+"""
+
+from __future__ import annotations
+
+import os
+import socket
+import threading
+from collections.abc import Callable
+from concurrent.futures import CancelledError
+from contextlib import suppress
+from pathlib import Path, PurePosixPath
+from typing import Any, Self
+
+import msgspec
+
+from slackwater.client.errors import ClusterError
+from slackwater.protocol import recall
+from slackwater.protocol import scripts as steps
+from slackwater.protocol.base import session_of
+from slackwater.protocol.tasks import OBJECTS, SERVERS, SHARED, digests_in, path_digest, reaches
+from slackwater.system import changes as kinds
+from slackwater.system.writes import LOG_SUFFIXES
+
+MOST_ENTRY_BYTES = 1 << 16
+_WORDS = {
+    SERVERS: "a table or a service",
+    SHARED: "a variable, an event, a queue or a dataset",
+    OBJECTS: "objects",
+    "": "files or objects",
+}
+_ENDINGS = steps.StartOver, steps.CannotResume, CancelledError, ClusterError, OSError
+
+Ask = Callable[[steps.Step | recall.Step], Any]
+
+
+class Changes:
+    def __init__(self, log: Path, key: int, runner: int, resumes: bool, ask: Ask) -> None:
+        self.verdict: BaseException | None = None  # that ends the run
+        self.script_pid = 0
+        self.is_started = threading.Event()  # once that is known
+        self._log, self._key, self._runner, self._ask = log, key, runner, ask
+        self._home = os.path.realpath(log.parent) + "/"
+        self._is_resuming, self._is_undone = resumes, False
+        self._sent: dict[int, int] = {}  # the last key of each session
+        self._wrote: set[bytes] | None = None  # by its tasks, unless that must be asked again
+        self._is_busy = False  # so they may have written more
+        self._judged: set[str] = set()  # paths that it made, or that the scheduler will judge
+        self._clearing = ""
+
+    def __enter__(self) -> Self:
+        self._log.touch()
+        self._inbox = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+        folder = os.open(self._log.parent, os.O_PATH)
+        try:
+            self._inbox.bind(f"/proc/self/fd/{folder}/{self._log.name}.socket")  # or it is too long
+        finally:
+            os.close(folder)
+        self.has_verdict = os.eventfd(0)
+        threading.Thread(target=self._serve, name="slackwater-changes", daemon=True).start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.is_started.set()
+        self._inbox.shutdown(socket.SHUT_RD)
+
+    def _serve(self) -> None:
+        """Once there is a verdict, whoever asks is left to wait until it is killed."""
+        unanswered = list[int]()
+        self.is_started.wait()
+        while (message := socket.recv_fds(self._inbox, MOST_ENTRY_BYTES, 1))[0]:
+            entry, replies, *_ = message
+            try:
+                if self.verdict is None:
+                    self._hear(entry[0], os.fsdecode(entry[1:]))
+            except _ENDINGS as verdict:
+                self.verdict = verdict
+                os.eventfd_write(self.has_verdict, 1)
+            unanswered += replies
+            while unanswered and self.verdict is None:
+                with suppress(OSError), open(unanswered.pop(), "wb", 0) as pipe:
+                    pipe.write(b"y")
+        self._inbox.close()
+        for each in (*unanswered, self.has_verdict):
+            os.close(each)
+
+    def _hear(self, kind: int, text: str) -> None:
+        if kind == kinds.START_OVER:
+            raise steps.StartOver(_printable(text))
+        if kind == kinds.GIVE_UP:
+            raise steps.CannotResume(_printable(text))
+        if kind == kinds.SUBMITTED:
+            session = session_of(key := int(text))
+            self._sent[session], self._wrote = max(key, self._sent.get(session, 0)), None
+        elif kind == kinds.CAUGHT_UP:
+            self._is_resuming = False
+        elif kind == kinds.CLEARING:
+            self._clearing = text and text.rstrip("/") + "/"
+        elif kind == kinds.CONNECTING:
+            for name in (SERVERS, OBJECTS) if int(text) != self.script_pid else ():
+                self._change(kinds.REMOVED, name)
+        elif kind == kinds.BLIND:
+            if not os.path.basename(text).startswith("ldconfig"):  # as `find_library` asks
+                self._change(kinds.REMOVED, "")
+        elif not text.startswith(self._home):
+            self._change(kind, text)
+
+    def _change(self, kind: int, path: str) -> None:
+        """A database's log stands for the database. Even its readers make and remove that."""
+        if self._is_undone:
+            return
+        if suffix := next(filter(path.endswith, LOG_SUFFIXES), ""):
+            if kind in (kinds.NEW, kinds.REMOVED):
+                return
+            path = path.removesuffix(suffix)
+        is_folder = kind == kinds.REMOVED and os.path.isdir(path)
+        names = [""] if is_folder or not path else [path, *map(str, PurePosixPath(path).parents)]
+        digests = [path_digest(os.fsencode(each)) for each in names]
+        if reaches(digests, self._written()):
+            why = f"it may change {_WORDS.get(path) or _printable(path)}, as its tasks may have"
+            if self._is_resuming:
+                raise steps.StartOver(why)
+            self._ask(steps.Undone(self._key, self._runner, why))
+            self._is_undone = True
+        elif kind == kinds.NEW:
+            self._judged.add(path)
+        elif self._is_busy and not (path in self._judged or self._is_cleared(path)):
+            self._ask(steps.Changing(self._key, self._runner, b"".join(digests)))
+            self._judged.add(path)
+            self._wrote = None
+        if kind != kinds.REMOVED:
+            kinds.log_write(str(self._log), kind, path)
+
+    def _is_cleared(self, path: str) -> bool:
+        return bool(self._clearing) and f"{path}/".startswith(self._clearing)
+
+    def _written(self) -> set[bytes]:
+        if self._wrote is None:
+            answer = self._ask(recall.Written(self._key, list(self._sent.values())))
+            changed = msgspec.convert(answer, recall.Changed)
+            self._wrote, self._is_busy = set(digests_in(changed.wrote)), changed.is_busy
+        return self._wrote
+
+
+def _printable(text: str) -> str:
+    return os.fsencode(text).decode(errors="replace")

@@ -1,0 +1,73 @@
+"""What each run of a script leaves with its submissions, for later runs to go by."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+import msgspec
+from xxhash import xxh3_64
+
+from slackwater.client.recall.modules import digest_of
+from slackwater.system.changes import APPENDED, NEW, WRITTEN
+
+BLOCK_BYTES = 1 << 20
+
+
+class Notes(msgspec.Struct, array_like=True):
+    sizes: dict[int, list[int]] = {}  # the cluster's, by the number of the question
+    versions: list[tuple[int, int]] = []  # digests of a name, and of what the script left there
+    appends_to: str = ""  # a folder, which `to_parquet` adds files to
+
+
+def merged(stored: Iterable[bytes]) -> Notes:
+    whole = Notes()
+    for each in (msgspec.msgpack.decode(it, type=Notes) for it in stored):
+        whole.sizes |= each.sizes
+        whole.versions += each.versions
+        whole.appends_to = whole.appends_to or each.appends_to
+    return whole
+
+
+class Change(NamedTuple):
+    name: str
+    version: int  # a digest, or 0 if the script has only added to its end
+    is_new: bool  # this run has made it
+
+
+class OwnFiles:
+    """The files, objects and tables that the script itself writes, and its tasks may read."""
+
+    def __init__(self, log: str) -> None:
+        self._log, self._place = log, 0
+        self._kinds: dict[str, set[int]] = {}
+
+    def changed(self) -> Iterator[Change]:
+        """Since the last call."""
+        with open(self._log, "rb") as log:
+            log.seek(self._place)
+            *entries, _ = log.read().split(b"\0")
+        latest = dict[str, str]()
+        for entry in entries:
+            self._place += len(entry) + 1
+            version, _, name = os.fsdecode(entry[1:]).partition(" ")
+            self._kinds.setdefault(name, set()).add(entry[0])
+            latest[name] = version
+        for name, version in latest.items():
+            if APPENDED in (kinds := self._kinds[name]) and WRITTEN not in kinds:
+                yield Change(name, 0, NEW in kinds)
+            elif version := version or _content(name):
+                yield Change(name, digest_of(version), NEW in kinds)
+
+
+def _content(path: str) -> str:
+    """Empty if it has gone."""
+    digest = xxh3_64()
+    try:
+        with open(path, "rb") as file:
+            while block := file.read(BLOCK_BYTES):
+                digest.update(block)
+    except OSError:
+        return ""
+    return digest.hexdigest()

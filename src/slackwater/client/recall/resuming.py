@@ -1,0 +1,85 @@
+"""How far a script's run has got with taking its earlier runs' tasks over.
+
+It resumes for as long as it does what they did. Once it does anything else, it takes no more. If
+any of their side effects is still unclaimed then, going on would mix two runs, so it is ended.
+"""
+
+from __future__ import annotations
+
+import itertools
+from array import array
+from collections import Counter
+
+from slackwater.client.recall.modules import digest_of
+from slackwater.client.recall.notes import Change, merged
+from slackwater.protocol.recall import FORM_BYTES, Past
+from slackwater.system.changes import CAUGHT_UP, GIVE_UP, START_OVER, tell_driver
+
+
+class Resuming:
+    def __init__(self, past: Past) -> None:
+        if past.undone:
+            tell_driver(START_OVER, past.undone)
+        self.is_over = False
+        self.notes = merged(past.notes)
+        self.had_effects = bool(past.effects)
+        self._keys, self._taken = array("q", past.keys), set[int]()
+        self._unclaimed = set(array("q", past.effects))
+        self._dropped: list[tuple[int, int]] = []
+        self._repeats = Counter[bytes]()  # of the forms that it has looked for
+        self._versions = set(self.notes.versions)
+        self._written = {name for name, _ in self._versions}
+        self._added = past.adder and f"the task {past.adder} may have added rows or sent a request"
+        if folder := self.notes.appends_to:
+            self._added = f"it has appended to {folder}"
+        self.claim(set(), set())
+
+    def repeats(self, names: list[bytes]) -> bytes:
+        """See `Look.repeats`."""
+        forms = [each[:FORM_BYTES] for each in names]
+        counts = array("I", map(self._repeats.get, forms, itertools.repeat(0)))
+        self._repeats.update(forms)
+        return counts.tobytes()
+
+    def claim(self, taken: set[int], replaced: set[int]) -> None:
+        """New tasks take the places of those that are `replaced`."""
+        self._taken |= taken
+        self._dropped += ((key, key) for key in sorted(replaced))
+        self._unclaimed -= taken | replaced
+        if not self._unclaimed:
+            tell_driver(CAUGHT_UP)
+
+    def check(self, change: Change) -> None:
+        """A new file that no earlier run had can't have been an input. One that the script appends
+        to must be a log, so that is no reason to fail."""
+        name = digest_of(change.name)
+        is_same = (name, change.version) in self._versions
+        is_harmless = change.is_new and name not in self._written
+        if not (is_same or is_harmless or (self._added and not change.version)):
+            self.end(f"it has changed {change.name} in a way that its earlier run may not have")
+
+    def undone(self, why: str) -> None:
+        """Its set-up has cleared what its tasks had written, so they may all run again."""
+        if self._unclaimed:
+            tell_driver(START_OVER, why)
+        self.end(why)
+
+    def end(self, why: str) -> None:
+        if self.is_over:
+            return
+        if self._unclaimed and self._added:
+            advice = "Nothing was repeated. Check what it did, and submit a script for the rest"
+            text = f"it can't resume, as {why}, nor start over, as {self._added}. {advice}"
+            tell_driver(GIVE_UP, text)
+        elif self._unclaimed:
+            tell_driver(START_OVER, why)
+        for is_taken, keys in itertools.groupby(self._keys, self._taken.__contains__):
+            if not is_taken:
+                self._dropped.append(((span := list(keys))[0], span[-1]))
+        self.is_over, self._keys, self._taken = True, array("q"), set()
+        self._repeats.clear()
+
+    def take_dropped(self) -> list[tuple[int, int]]:
+        """For the next submission, which is the first that a later run could mix with these."""
+        dropped, self._dropped = self._dropped, []
+        return dropped
