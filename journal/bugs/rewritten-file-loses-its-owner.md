@@ -1,9 +1,10 @@
-# A file that a writer replaces gets the owner and group of the worker
+# A file that a writer replaced got the owner and group of the worker
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the connectors
-- **Showed as:** `to_csv` and `to_parquet` wrote over files of mode 0640 that had another owner and group. The mode stayed, so that owner and group could no longer read them, and the group of the worker could. Dask writes in place, and keeps both.
-- **Cause:** A draft is renamed over the file, and `_Hidden._create` copies only the mode to it.
-- **Fix:** None yet. The draft should get the group, and the owner where the worker may give it.
+- **Showed as:** `to_csv` and `to_parquet` wrote over files of mode 0640, whose owner and group
+  could then no longer read them.
+- **Cause:** The draft that replaces a file took only its mode.
+- **Fix:** It takes the group and the owner too, as far as the worker's user may give them.
 - **Test:** `tests/client/test_files_owners.py::test_a_rewritten_file_keeps_its_owner_and_group`

@@ -10,9 +10,6 @@ OWNER, GROUP = 6500, 7000
 
 
 @pytest.mark.skipif(os.getuid() != 0, reason="only root can give a file away")
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/rewritten-file-loses-its-owner.md"
-)
 def test_a_rewritten_file_keeps_its_owner_and_group(client, tmp_path):
     (path := tmp_path / "report.csv").touch(0o640)
     os.chown(path, OWNER, GROUP)

@@ -1,24 +1,93 @@
-"""A client can wait until its writers that are no longer needed have ended."""
+"""A write is told of the earlier writers of its target that could still commit."""
 
 import pytest
 
+from slackwater.core.scheduler.base import events
 from slackwater.protocol import clients, workers
+from slackwater.protocol.base import Ping
 
 from .desk import Desk
 from .test_keeping import say
 
+OUT = ["/lake/out"]
 
-@pytest.mark.parametrize("writes", [True, False])
-def test_the_answer_waits_for_a_stopped_writers_report(writes):
+
+def write(client, **options):
+    spec = client.spec(options=clients.Options(**options or {"writes": True}))
+    client.seq += 1
+    client.say(clients.Submit(client.seq, 0, "job", 1, ["g"], [spec], [spec.key], targets=OUT))
+    return spec.key
+
+
+def left(client, targets=OUT, **more):
+    return client.ask("writers_ended", targets=targets, **more).value
+
+
+@pytest.fixture
+def desk():
     (desk := Desk()).worker("a")
+    return desk
+
+
+@pytest.mark.parametrize("mark", ["writes", "once", "urgent"])
+def test_the_answer_waits_for_an_unwanted_writers_report(desk, mark):
     ann, bob = desk.client(1), desk.client(2)
-    key = ann.submit(options=clients.Options(writes=writes))
+    key = write(ann, **{mark: True})
     (run,) = desk.heard("a", workers.Run)
     ann.change(clients.Release, [key])
-    request = ann.pose("writers_ended")
-    assert not bob.ask("writers_ended").error
+    asked = {each: each.pose("writers_ended", targets=OUT, seconds=60) for each in (ann, bob)}
     desk.wait(3)
-    assert (ann.answer(request) is None) == writes
+    ann.say(Ping())
+    desk.wait(1)
+    for client, request in asked.items():
+        assert (client.answer(request) is None) == (mark != "urgent")
     say(desk, "a", workers.Returned([key], runs=[run.number]))
     desk.wait(1)
-    assert not ann.answer(request).error
+    assert [client.answer(request).value for client, request in asked.items()] == [[], []]
+
+
+def test_only_writes_at_above_or_below_the_target_are_held_up(desk):
+    (ann := desk.client(1)).change(clients.Release, [write(ann)])
+    for path in ("/lake/out", "/lake", "/lake/out/part.0.csv"):
+        assert left(ann, [path]) == ["a writer of job 1-0 to stop on a"]
+    assert left(ann, ["/lake/out2", "lake/out"]) == []
+
+
+def test_a_wanted_write_holds_up_nobody_once_its_client_is_heard(desk):
+    ann, bob = desk.client(1), desk.client(2)
+    write(ann)
+    assert left(ann) == []
+    request = bob.pose("writers_ended", targets=OUT, seconds=60)
+    desk.wait(1)
+    assert bob.answer(request) is None
+    ann.say(Ping())
+    desk.wait(1)
+    assert bob.answer(request).value == []
+
+
+def test_an_absent_clients_write_holds_up_all_but_its_own_tasks(desk):
+    ann, bob = desk.client(1), desk.client(2)
+    key = write(ann)
+    desk.handle(events.Closed(ann.link))
+    (why,) = left(bob, seconds=5)
+    assert "job 1-0, whose client is away" in why and left(bob, parent=key) == []
+
+
+def test_a_restarted_scheduler_knows_the_targets(desk):
+    write(desk.client(1))
+    (desk := desk.restarted()).worker("a")
+    bob = desk.client(2)
+    assert "job 1-0" in left(bob, seconds=10)[-1] and left(bob, ["/other"]) == []
+
+
+def test_a_lost_workers_writer_counts_while_its_lease_lasts(desk):
+    key = write(ann := desk.client(1))
+    desk.cluster.workers["a"].lease_ends = desk.now + 10
+    desk.handle(events.Closed("a"))
+    ann.change(clients.Release, [key])
+    assert left(ann) == ["a writer of job 1-0 to stop on a"]
+    request = ann.pose("writers_ended", targets=OUT, seconds=600)
+    desk.wait(8)
+    assert ann.answer(request) is None
+    desk.wait(4)
+    assert ann.answer(request).value == []

@@ -264,7 +264,7 @@ def test_a_failed_write_is_cleared_only_once_its_other_steps_have_ended(
 
 def test_a_failed_write_is_cleared_though_ctrl_c_ends_its_wait(default, tmp_path, monkeypatch):
     def interrupt(session, verb, *rest):
-        if verb == "writers_ended":
+        if verb == "writers_ended" and os.listdir(tmp_path):  # so not the wait before the write
             raise KeyboardInterrupt
         return ask(session, verb, *rest)
 

@@ -17,7 +17,13 @@ from typing import Any
 import slackwater
 from slackwater import unsupported
 from slackwater.bridge import boosting, netcdf, optuna, timings
-from slackwater.dask_compat.diverting import divert, divert_class, divert_context, stand_in_for
+from slackwater.dask_compat.diverting import (
+    by_name,
+    divert,
+    divert_class,
+    divert_context,
+    stand_in_for,
+)
 from slackwater.system.imports import Change, after_import, imported, refuse_unknown_versions
 
 Original = Callable[..., Any]
@@ -154,6 +160,17 @@ def _divert_xarray(xarray: Any) -> None:
     divert(before_2025_9 or locks.get_dask_scheduler, _xarray_scheduler)
     divert(locks.get_write_lock, _xarray_lock)
     netcdf.change_xarray(xarray, _is_dask_scheduler)
+    for name in ("Dataset", "DataArray", "DataTree"):
+        if kind := getattr(xarray, name, None):
+            divert(kind.to_zarr, _xarray_to_zarr)
+
+
+def _xarray_to_zarr(original: Original, /, *args: Any, **kwargs: Any) -> Any:
+    if _default() is not None:  # a task that writes its own region is not made to connect
+        from slackwater.dask_compat.writing.clearing import before_xarray
+
+        before_xarray(by_name(original, args, kwargs))
+    return original(*args, **kwargs)
 
 
 def _default() -> Any:

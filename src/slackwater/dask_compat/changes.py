@@ -25,7 +25,7 @@ from slackwater.dask_compat.exchanges import arrays, bags, frames, writers
 from slackwater.dask_compat.expansion import delayed_frames
 from slackwater.dask_compat.reading import blocks
 from slackwater.dask_compat.writing import arrays as stores
-from slackwater.dask_compat.writing import csv, hdf, hiding, parquet, sql
+from slackwater.dask_compat.writing import clearing, csv, hdf, hiding, parquet, sql
 from slackwater.system import listings
 from slackwater.system.imports import after_import
 
@@ -48,6 +48,7 @@ def install() -> None:
     after_import("dask.array.core", relative_paths.install_for_arrays)
     after_import("dask.array.core", hdf5.install)
     after_import("dask.array.core", stores.install)
+    after_import("dask.array.core", clearing.install_for_arrays)
     after_import("dask.array.image", relative_paths.install_for_images)
     after_import("dask.array.rechunk", arrays.install)
     after_import("dask.bytes.core", blocks.install)
@@ -70,6 +71,7 @@ def install() -> None:
     after_import("dask._expr", divisions.install_for_expressions)
     after_import("dask.dataframe.dask_expr._rolling", marks.install_for_windows)
     after_import("dask.dataframe.dask_expr.io.parquet", marks.install_for_writing_parquet)
+    after_import("dask.dataframe.dask_expr.io.parquet", clearing.install_for_parquet)
     after_import("dask.dataframe.io.csv", csv.install)
     after_import("dask.dataframe.io.hdf", hdf.install)
     after_import("dask.dataframe.dask_expr.io.parquet", hiding.install_for_parquet)

@@ -9,7 +9,6 @@ import glob
 import os
 from collections.abc import Callable
 from functools import partial
-from pathlib import Path
 from types import FunctionType, SimpleNamespace
 from typing import Any
 from urllib.parse import quote
@@ -48,22 +47,7 @@ def _parquet(original: Function, *args: Any, **kwargs: Any) -> Any:
         path = options["path"]
         is_several = isinstance(path, list | tuple | set)
         options["path"] = [_local(each) for each in path] if is_several else _local(path)
-        if options.get("overwrite"):
-            _check_overwrite(options["df"], options["path"])
     return original(**options)
-
-
-def _check_overwrite(frame: Any, path: str) -> None:
-    """Dask's own checks compare paths as they were typed."""
-    from dask.dataframe.dask_expr.io.parquet import ReadParquet
-
-    folder = Path(path).resolve()
-    if folder == Path.cwd():
-        raise ValueError("Cannot clear the contents of the current working directory!")
-    for read in frame.expr.find_operations(ReadParquet):
-        for source in read.path if isinstance(read.path, list | tuple | set) else [read.path]:
-            if folder.is_dir() and Path(source).resolve().is_relative_to(folder):
-                raise ValueError(f"Cannot overwrite {path}, a path that you are reading from")
 
 
 def _local(path: Any) -> Any:

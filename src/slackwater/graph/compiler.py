@@ -44,6 +44,7 @@ from slackwater.graph.nodes import name_of
 from slackwater.graph.ordering import Cycle, Sizes, just_in_time, order
 from slackwater.graph.procedures import procedures
 from slackwater.graph.sizes import node_bytes
+from slackwater.graph.targets import targets_of
 from slackwater.graph.topology import Topology
 from slackwater.program import CALL, CARRIED, Expression
 from slackwater.protocol.clients import Options, TaskSpec
@@ -189,7 +190,7 @@ class Compiled:
         apart = exchanges.apart(kinds)
         alone = np.array([bool(each and (each.retries or each.once)) for each in choices])
         alone = alone.repeat(len(topology.live)) if kinds is None else alone[kinds]
-        self._writers = writers
+        self._writers, self.targets = writers, targets_of(topology, writers)
         effects = np.array([*self._writers, *self._lifetimes, *procedures(topology)], np.int32)
         ends = np.concatenate([topology.outputs, effects])
         chains = fuse(topology.edges, topology.live, ends, apart, is_block, alone)

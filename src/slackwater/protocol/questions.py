@@ -73,7 +73,14 @@ class Processing(Question):
 
 
 class WritersEnded(Question):
-    """Answered once the asker's writers that are no longer needed have ended."""
+    """Answered once no writer of these that is stopped, unwanted or orphaned can still commit.
+
+    After `seconds` it is answered in any case, with a description of each that is left.
+    """
+
+    targets: list[str] = []
+    seconds: Annotated[float, Meta(ge=0, le=1e9)] = 0.0
+    parent: Key = 0  # the task that asks
 
 
 class Probe(Question):

@@ -338,6 +338,7 @@ class Job:
     peak: int = 0
     slowed_by: dict[str, str] = field(default_factory=dict)  # machines, with what was slow there
     recalled: dict[str, int] = field(default_factory=dict)  # as in Submit
+    targets: Sequence[str] = ()  # likewise
     groups: dict[str, Group] = field(default_factory=dict)
     parked: dict[object, dict[int, None]] = field(default_factory=dict)  # see `core.state.notes`
     awaiting_user: list[int] = field(default_factory=list)  # keys: see `Restored`
@@ -362,6 +363,7 @@ class Session:
     operator: bool = False  # it connected with the cluster's own token
     by_token: bool = False  # it, or the client whose task it is in, has its user's own token
     joined: float = 0.0
+    heard_at: float = 0.0
     absent: float = 0.0  # seconds since it was last connected
     outbox: list[ToClient] = field(default_factory=list)
     held: KeyMap[Result] = field(default_factory=KeyMap)

@@ -11,7 +11,7 @@ from typing import Any
 from dask.base import compute, get_scheduler
 from dask.delayed import delayed
 
-CLEARING_SECONDS = 10  # for which a failed write's error waits, at each of two steps
+CLEARING_SECONDS = 10  # for which a failed write's error waits
 latest_tokens: deque[str] = deque(maxlen=4)  # which have no say in a task's name
 
 
@@ -42,15 +42,15 @@ def lazily(build: Callable[[Any], list[Any]]) -> list[Any]:
 def at_once(
     build: Callable[[Any], list[Any]], clear: Callable[[str], None], options: dict[str, Any]
 ) -> list[Any]:
-    """Nobody can retry this if it fails, so a task then clears its notes away."""
+    """Nobody can retry this if it fails, so a task then clears its notes away.
+
+    `compute` raises only once the other steps have stopped, so they add no more.
+    """
     token = new_token()
     try:
         return [*compute(*build(token), **options)]
     except BaseException:
         with suppress(Exception):
             client = get_scheduler(scheduler=options.get("scheduler")).__self__
-            try:  # a step that is being stopped could still add notes
-                client.session.ask("writers_ended", {}, CLEARING_SECONDS)
-            finally:  # even if a second Ctrl-C has cut that short
-                client.submit(clear, token).result(CLEARING_SECONDS)
+            client.submit(clear, token).result(CLEARING_SECONDS)
         raise

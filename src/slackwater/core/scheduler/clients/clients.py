@@ -160,7 +160,7 @@ class Clients:
         if (connection := self._connections.get(session)) is None:
             return
         self._coordination.heard(session)
-        self._heard_at = self._cluster.now
+        self._heard_at = session.heard_at = self._cluster.now
         held_back = bool(connection.inbox)
         for message in messages:
             if isinstance(message, link.CloseJob):  # which nothing may hold back

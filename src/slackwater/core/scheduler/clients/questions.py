@@ -15,6 +15,7 @@ from slackwater.core.scheduler.base.chores import Chore, pieces
 from slackwater.core.scheduler.clients import long_answers
 from slackwater.core.scheduler.clients.access import Access
 from slackwater.core.scheduler.clients.reports import Reports
+from slackwater.core.scheduler.clients.writers import writers_ended
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.naming.names import OLD_FOLDER, Names
@@ -218,7 +219,7 @@ class Questions:
             case q.Processing():
                 return self._survey(asker, question, reports.processing)
             case q.WritersEnded():
-                return self._writers_ended(asker)
+                return writers_ended(self._engine, asker, question)
             case q.Probe(workers=names):
                 probed = cluster.workers.values() if names is None else self._named(names)
                 return self._engine.probes.ask(question, list(probed), asker)
@@ -355,12 +356,6 @@ class Questions:
                 f"{', '.join(lost)} was lost before it had been drained; it will be if it returns"
             )
         return described
-
-    def _writers_ended(self, asker: Session) -> Generator[None, None, None]:
-        while self._engine.lifecycle.letting_go:
-            yield
-        while self._engine.states.strays.has_stopped_writers(asker):
-            yield
 
     def _give_up(self, names: list[str]) -> list[str]:
         """Of a worker that is connected, only the copies that can't be read are given up."""

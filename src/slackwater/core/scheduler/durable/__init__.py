@@ -204,6 +204,7 @@ class Durable:
         batch = self.batches[key] = Batch(key, files=submit.files)
         with self._engine.batches.containing(batch):
             self._engine.batches.add(session, specs, batch, partial(self.holds.hold_all, session))
+        session.jobs[submit.job].targets = submit.targets
         self.files.batch_added(key, submit, session.jobs[submit.job])
         if submit.names:
             self.named.batch_added(batch, submit, session.jobs[submit.job])

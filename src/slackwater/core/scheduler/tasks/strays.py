@@ -13,7 +13,7 @@ from slackwater.core.scheduler.base.tuning import (
 from slackwater.core.scheduler.tasks.waits import Waits
 from slackwater.core.state.attempts import ON_END, ON_LEAVING, STOPPED, STRAY
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Attempt, Job, Session, Task, Wait, Worker
+from slackwater.core.state.records import Attempt, Job, Task, Wait, Worker
 from slackwater.core.state.stored import GIVEN_UP, Shelf
 from slackwater.protocol.base import Cause
 from slackwater.protocol.coordination import Process
@@ -193,11 +193,8 @@ class Strays:
         """The lost workers whose tasks still wait for them."""
         return [each for each in self._workers if not each.alive]
 
-    def has_stopped_writers(self, session: Session) -> bool:
-        """Runs of Dask's writers that have been told to stop, and have not yet done so."""
-        strays = (each for worker in self._workers for each in worker.strays.values())
-        tasks = (each.task for each in strays if each.stopped)
-        return any(task and task.is_writer and task.group.session is session for task in tasks)
+    def all(self) -> Iterator[tuple[Worker, Attempt]]:
+        return ((worker, each) for worker in self._workers for each in worker.strays.values())
 
     def may_be_running(self) -> set[str]:
         """The names of the absent workers whose tasks may still be running."""

@@ -1,0 +1,55 @@
+"""Has a write wait until no earlier writer of its target can still commit.
+
+A target is a real path on a disk, a bucket and a key, or a table's name. It has no server, since
+one may have two names, and a needless wait is harmless. See journal/later-writes-wait.md.
+"""
+
+from __future__ import annotations
+
+import logging
+import os
+from collections.abc import Sequence
+from contextlib import suppress
+from typing import Any
+
+from slackwater.dask_compat.writing.drafts import beneath, is_disk
+from slackwater.task.worker import seceded
+
+SILENT_SECONDS, SECONDS_A_MESSAGE = 3.0, 60.0  # of a wait. Clients are heard every 2 s
+STOPPING_SECONDS = 10.0  # for which a failed write's error waits for its other writers
+
+log = logging.getLogger(__name__)
+
+
+def path_in(fs: Any, path: Any) -> tuple[Any, str]:
+    """Without its protocol, and behind any cache. A path on a disk is absolute."""
+    fs, path = beneath(fs, os.fspath(path))
+    if is_disk(fs):
+        return fs, os.path.abspath(os.path.expanduser(path.removeprefix("file://")))
+    return fs, fs._strip_protocol(path).rstrip("/")
+
+
+def target_of(fs: Any, path: Any) -> str:
+    fs, name = path_in(fs, path)
+    return os.path.realpath(name) if is_disk(fs) else name
+
+
+def await_earlier_writers(client: Any, targets: Sequence[str]) -> None:
+    """Those that were stopped, are not wanted, or have lost their client."""
+    if targets and (left := _ask(client, targets, SILENT_SECONDS)):
+        with seceded():  # they may need this task's slot
+            while left:
+                log.warning("The write to %s waits for %s", targets[0], "; and for ".join(left))
+                left = _ask(client, targets, SECONDS_A_MESSAGE)
+
+
+def await_own_writers(client: Any, targets: Sequence[str]) -> None:
+    """After a failure, so that the program may tidy up by itself. The next write waits anyway."""
+    with suppress(Exception):
+        if targets:
+            _ask(client, targets, STOPPING_SECONDS, STOPPING_SECONDS)
+
+
+def _ask(client: Any, targets: Sequence[str], seconds: float, timeout: float | None = None) -> Any:
+    question = {"targets": list(targets), "seconds": seconds, "parent": client.parent}
+    return client.session.ask("writers_ended", question, timeout)
