@@ -161,7 +161,8 @@ they end. So a part with several levels is stored whole, unless `reset_index` or
 
 A chunk's size is known in the client, so a large one is remade in pieces where the next step gives
 the same values from any chunks. Sums don't. Nor does a maximum, which was a surprise: it keeps its
-input's memory order, and a later sum shows that.
+input's memory order, and a later sum shows that. So a rechunk is remade only if Dask would copy its
+slices into C order, which it does with those of half a chunk or less.
 
 ## A file that is read twice
 
@@ -249,8 +250,8 @@ The source is made whole instead if:
 If one side is small, the other is merged with it a slice at a time. If both are large, both are dealt
 into buckets by their keys. That needs an inner, left or right merge on columns of the same types.
 
-Dask merges a frame of one partition with each of the other side's. If that one is a large file, each
-task reads it in batches for itself. With many tasks it is quicker to `repartition` the file first.
+Dask merges a frame of one partition with each of the other side's. If that one is a large file, it is
+read once and stored as its batches. With many tasks it is quicker to `repartition` the file first.
 
 A merge is left whole if:
 

@@ -94,7 +94,7 @@ def check(monkeypatch, pick, build, cap=None, batch=1 / 4, hops=1, may_unfuse=Tr
         ended[type(run._source).__name__] += 1
         return found
 
-    def as_loaded(rows):
+    def as_loaded(rows, *_):
         part = stored.to_store(rows)
         ended[type(part).__name__] += 1
         return deserialize(memoryview(bytearray().join(serialize(part).parts)))

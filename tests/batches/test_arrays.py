@@ -93,3 +93,19 @@ def test_a_later_sum_adds_in_the_same_order(name):
     with declaring():
         got = total()
     np.testing.assert_array_equal(got, total(), strict=True)
+
+
+@pytest.mark.parametrize("chunks", [{0: 2}, {1: 3}, {0: 5, 2: 20}])
+@pytest.mark.parametrize("lengths", [[30], [30, 2]])
+def test_a_rechunk_of_a_transposed_array_lies_as_dasks_does(chunks, lengths):
+    files = [File(np.random.default_rng(0).random((each, 16, 20))) for each in lengths]
+
+    def strides():
+        whole = da.concatenate([da.from_array(each, -1, name=False) for each in files])
+        blocks = whole.transpose(1, 2, 0).rechunk(chunks).to_delayed().ravel()
+        return [each.compute(scheduler="sync").strides for each in blocks]
+
+    with declaring():
+        got = strides()
+    assert files[0].most <= MEMORY / 3
+    assert got == strides()

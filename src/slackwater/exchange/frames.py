@@ -17,6 +17,7 @@ import numpy as np
 import pandas as pd
 
 from slackwater.exchange import columns, notes, orders, sharing, surveys
+from slackwater.exchange.chunks import is_arrows_float, rechunk
 from slackwater.exchange.dictionaries import Dictionaries, add_codes, without_categories
 from slackwater.exchange.encodings import encoded
 from slackwater.exchange.following import Following
@@ -129,11 +130,16 @@ def output_of(
     output: int,
     survey: surveys.Survey | None,
     dictionaries: Dictionaries | None = None,
+    firsts: tuple[int, ...] = (),
 ) -> Any:
+    """`firsts` has the first source of each of Dask's pieces, if it has floats of Arrow's."""
     pieces = pieces_of(section)
     is_sorted_later = survey is not None and survey.differences is not None
     runs = pieces.runs_by_layout() if is_sorted_later else pieces.runs()
-    return join(runs, by, meta, index, output, survey, dictionaries=dictionaries)
+    is_in_pieces = firsts and not (survey and survey.route.is_cut_out(output))
+    seams = np.unique(sources_of(runs).searchsorted(firsts)).tolist() if is_in_pieces else []
+    whole = join(runs, by, meta, index, output, survey, dictionaries=dictionaries)
+    return rechunk(whole, seams, is_arrows_float) if firsts else whole
 
 
 def sources_of(runs: list[Rows]) -> Numbers:

@@ -14,6 +14,8 @@ from typing import Any
 
 import numpy as np
 import pandas as pd
+from pandas._libs.internals import BlockPlacement
+from pandas.core.internals.managers import BlockManager
 
 Groups = list[list[int]]  # the places of each block's columns, if it has several
 _IN_ROWS = b"by rows"
@@ -95,12 +97,25 @@ class Blocks:
             self._others[place] = values
 
     def frame(self) -> Any:
-        blocks = [
+        """It is made of these very blocks. pandas 2 would copy them to join or order frames."""
+        frames = [
             pd.DataFrame(block.T, columns=group, dtype=block.dtype, copy=False)
             for group, block in self._blocks
         ]
-        rest = [pd.DataFrame(self._others, copy=False)] if self._others or not blocks else []
-        return pd.concat(blocks + rest, axis=1)[self._places] if blocks else rest[0]
+        if self._others or not frames:
+            frames.append(pd.DataFrame(self._others, copy=False))
+        if not self._blocks:
+            return frames[0]
+        blocks = []
+        for frame in frames:
+            for block in frame._mgr.blocks:
+                block.mgr_locs = BlockPlacement(
+                    frame.columns.to_numpy(np.intp)[block.mgr_locs.indexer]
+                )
+                blocks.append(block)
+        blocks.sort(key=lambda each: each.mgr_locs.as_array[0])
+        axes = [pd.RangeIndex(len(self._places)), frames[0].index]
+        return pd.DataFrame._from_mgr(BlockManager(tuple(blocks), axes), axes)
 
 
 def regrouped(frame: Any, groups: Groups, in_rows: Container[int] = ()) -> Any:

@@ -48,8 +48,9 @@ class Side:
         output: int,
         survey: Any,
         dictionaries: Dictionaries | None = None,
+        firsts: tuple[int, ...] = (),
     ) -> None:
-        self._dictionaries = dictionaries
+        self._dictionaries, self.firsts = dictionaries, firsts
         self._join = partial(frames.join, dictionaries=dictionaries)
         self._section, self._arguments, self._survey = section, (by, meta, index, output), survey
         self._whole: Any = None
@@ -118,7 +119,7 @@ class Side:
     def whole(self) -> Any:
         """Lets go of the section, so there can be no slices afterwards."""
         if self._whole is None:
-            found = self._survey, self._dictionaries
+            found = self._survey, self._dictionaries, self.firsts
             self._whole = frames.output_of(self._section, *self._arguments, *found)
             self.close()
         return self._whole

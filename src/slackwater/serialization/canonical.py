@@ -132,12 +132,11 @@ def reduce_block(block: Any) -> Any:
 
 
 def _arrow_column(column: Any) -> Any:
-    """pandas would join its chunks into one."""
-    if column.__arrow_array__().get_total_buffer_size() <= MOST_IN_CHUNK:
-        return NotImplemented
-    if str(getattr(column.dtype, "pyarrow_dtype", "")) not in ("string", "binary"):
-        return NotImplemented
-    return type(column), (column.__arrow_array__(),)
+    """pandas would join its chunks into one. Floats are added chunk by chunk."""
+    values, kind = column.__arrow_array__(), str(getattr(column.dtype, "pyarrow_dtype", ""))
+    is_huge = kind in ("string", "binary") and values.get_total_buffer_size() > MOST_IN_CHUNK
+    is_added = column.dtype.kind == "f" and values.num_chunks > 1
+    return (type(column), (values,)) if is_huge or is_added else NotImplemented
 
 
 def _arrow_array(array: Any) -> Any:

@@ -10,13 +10,14 @@ import inspect
 import math
 import weakref
 from collections.abc import Callable, Iterable
+from contextvars import ContextVar
 from functools import partial
 from itertools import accumulate, pairwise
 from typing import Any
 
 import numpy as np
 from dask.highlevelgraph import HighLevelGraph
-from dask.task_spec import Alias
+from dask.task_spec import Task, TaskRef
 from dask.tokenize import tokenize
 
 from slackwater.config.limits import MIB
@@ -33,6 +34,7 @@ Chunks = tuple[tuple[int, ...], ...]
 Remake = Callable[[Chunks], Any]  # gives an array's values in chunks that divide its own
 
 _remakes: dict[int, Remake] = {}  # by the id of an array's last layer, which its copies share
+_is_remaking = ContextVar("is_remaking", default=False)  # when only values count
 
 
 def install(package: Any) -> None:
@@ -140,15 +142,52 @@ def _in_pieces(x: Any, axes: Iterable[int], wanted: Chunks | None = None) -> Any
             most = max(int(max(chunks[axis]) / excess), 1)
             lengths = (min(most, n - at) for n in chunks[axis] for at in range(0, n, most))
             chunks[axis] = tuple(lengths)
-    return x if tuple(chunks) == x.chunks else remake(tuple(chunks))
+    token = _is_remaking.set(True)
+    try:
+        return x if tuple(chunks) == x.chunks else remake(tuple(chunks))
+    finally:
+        _is_remaking.reset(token)
 
 
 def _rechunk(original: Any, x: Any, *args: Any, **kwargs: Any) -> Any:
     made = _noting(lambda *_, **__: x.copy().rechunk, original, x, *args, **kwargs)
     if not _remakes or not 2 * _largest(made.chunks, x.dtype) <= _largest(x.chunks, x.dtype):
         return made
+    given = inspect.signature(original).bind(x, *args, **kwargs).arguments
+    limits = given.get("threshold"), given.get("block_size_limit")
+    if not (_is_remaking.get() or _gives_c_order(x, made.chunks, *limits)):
+        return made
     pieces = _in_pieces(x, range(x.ndim), made.chunks)
     return made if pieces is x else _in_place_of(made, pieces)
+
+
+def _gives_c_order(x: Any, chunks: Chunks, *limits: Any) -> bool:
+    """Later sums show a block's order in memory. Dask copies a slice of half a chunk or less.
+
+    Any other slice keeps its chunk's order, which is not known.
+    """
+    from dask.array.rechunk import plan_rechunk
+
+    is_in_order = False
+    for old, new in pairwise([x.chunks, *plan_rechunk(x.chunks, chunks, x.itemsize, *limits)]):
+        shares = [_shares(*each) for each in zip(old, new, strict=True)]
+        is_only_joined = all(each.min() == 1 for each in shares)
+        is_copied = math.prod(each.max() for each in shares) <= 1 / 2
+        is_in_order = is_copied or (is_in_order and is_only_joined)
+    return is_in_order
+
+
+def _shares(old: tuple[int, ...], new: tuple[int, ...]) -> Any:
+    """Of its old chunk, that each slice along one axis has."""
+    ends = np.cumsum(old)
+    edges = np.union1d(np.append(ends, 0), np.cumsum(new))
+    return np.diff(edges) / np.array(old)[ends.searchsorted(edges[1:])]
+
+
+def in_c_order(block: Any) -> Any:
+    """Stored tasks name this function."""
+    is_unlike = isinstance(block, np.ndarray) and not block.flags.c_contiguous
+    return block.copy(order="C") if is_unlike else block
 
 
 def _choice(original: Any, a: Any, *args: Any, **kwargs: Any) -> Any:
@@ -173,6 +212,6 @@ def _in_place_of(made: Any, equal: Any) -> Any:
     """With its chunks and its name, which seeds the sampling of a later sort."""
     equal = equal.rechunk(made.chunks)
     keys = (((made.name, *at), (equal.name, *at)) for at in np.ndindex(*made.numblocks))
-    layer: dict[Any, Any] = {key: Alias(key, other) for key, other in keys}
+    layer: dict[Any, Any] = {key: Task(key, in_c_order, TaskRef(other)) for key, other in keys}
     graph = HighLevelGraph.from_collections(made.name, layer, dependencies=[equal])
     return stands_for(type(made)(graph, made.name, made.chunks, meta=made), lambda: made)

@@ -27,6 +27,7 @@ from slackwater.dask_compat.batches.partitions import AgainError, File, Handed, 
 from slackwater.dask_compat.batches.pipeline import taken
 from slackwater.dask_compat.reading.parquet import LISTED, open_each, read_each
 from slackwater.exchange import sharing
+from slackwater.exchange.chunks import rechunk
 from slackwater.exchange.slices import CannotSliceError
 
 PEAK = 2  # times its frame, for a file to be read whole
@@ -323,7 +324,7 @@ class Engine(arrow.ArrowDatasetEngine):
         write = partial(write, path=path, fs=fs, filename=filename, partition_on=partition_on)
         write = partial(write, return_metadata=return_metadata, **options)
         if options.get("schema") is None or not df.is_on_disk:
-            return write(df.whole())
+            return write(rechunk(df.whole(), df.seams))
         if partition_on:
             return _write_folders(write, df, partition_on)
         schema, levels, is_head, notes, _ = (
@@ -345,9 +346,10 @@ class Engine(arrow.ArrowDatasetEngine):
             fs.open(fs.sep.join([path, filename]), "wb") as file,
             pq.ParquetWriter(file, schema_written, **options) as writer,
         ):
-            for table in map(table_of, df.in_runs_of(rows)):
-                writer.write_table(table, rows)
-                del table
+            runs = df.in_runs_of(rows)
+            for start in range(0, len(df), rows):
+                seams = (each - start for each in df.seams)
+                writer.write_table(table_of(rechunk(next(runs), seams)), rows)
         footers[0].set_file_path(filename)
         described = {"meta": footers[0]} | ({"schema": schema_written} if is_head else {})
         return [described] if return_metadata else []

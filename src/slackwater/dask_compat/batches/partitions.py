@@ -6,6 +6,8 @@ share a block, or lie row by row, shows in the last digits of totals. See `excha
 
 from __future__ import annotations
 
+import errno
+import os
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
@@ -14,11 +16,13 @@ from typing import Any
 
 import numpy as np
 import pandas as pd
+from fsspec.implementations.local import LocalFileOpener
 
 from slackwater.dask_compat.batches import sizes
 from slackwater.dask_compat.batches.coding import Coder
 from slackwater.dask_compat.batches.spool import Spool
 from slackwater.exchange import sharing
+from slackwater.exchange.chunks import is_arrows_float
 from slackwater.exchange.columns import same_dtype
 from slackwater.exchange.notes import is_spaced, unspaced
 from slackwater.exchange.slices import are_alike
@@ -68,7 +72,9 @@ class File(Partition):
     """One that has yet to be read, and so is small to store."""
 
     column: Any  # that is taken from its frame, if it is a series
-    tags: dict[str, str] = field(default_factory=dict, kw_only=True)  # S3's ETags, by path
+    tags: dict[str, str] = field(
+        default_factory=dict, kw_only=True
+    )  # of its files' versions, by path
 
     @abstractmethod
     def frames(self) -> Iterator[Any]: ...
@@ -86,13 +92,18 @@ class File(Partition):
         return frame if self.column is None else frame[self.column]
 
     def check_version(self, opened: Any) -> None:
-        """s3fs holds an open file to one version. This holds every pass to the same one."""
+        """An open file stays one version. This holds every pass to the same one."""
         if is_plain_s3(getattr(opened, "fs", None)):
             from slackwater.objects.ranges import Replaced
 
             tag = opened.details.get("ETag", "")
             if self.tags.setdefault(opened.path, tag) != tag:
                 raise Replaced(opened.path, self.tags[opened.path])
+        elif isinstance(opened, LocalFileOpener):
+            found = os.fstat(opened.fileno())
+            tag = f"{found.st_ino} {found.st_size} {found.st_mtime_ns}"
+            if self.tags.setdefault(opened.path, tag) != tag:
+                raise OSError(errno.EBUSY, "it was replaced as it was being read", opened.path)
 
 
 @dataclass(slots=True)
@@ -131,7 +142,7 @@ def numbered(batches: Iterable[Any]) -> Iterator[Any]:
 def end_to_end(pieces: list[Any]) -> Any:
     """Of a column. Arrow's floats become one chunk, as they are added chunk by chunk."""
     column = pd.concat(pieces, ignore_index=True)
-    if isinstance(column.dtype, pd.ArrowDtype) and column.dtype.kind == "f":
+    if is_arrows_float(column.dtype):
         values = column.array.__arrow_array__().combine_chunks()
         return pd.Series(pd.arrays.ArrowExtensionArray(values), name=column.name, copy=False)
     return column
@@ -213,6 +224,7 @@ class Spooled(Partition):
         self.sample: Any = None  # with no rows only if no batch has any
         self.in_rows: set[int] = set()
         self.counts: list[int] = []  # of the batches that have rows
+        self.seams: list[int] = []  # the rows where the whole's Arrow chunks begin, after the first
         self.spool = Spool()
         self._coders = Coder(with_index=False), Coder(with_index=True)
         self._levels: Any = None  # an index with the latest

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import time
 from collections.abc import Callable, Iterator
+from itertools import accumulate
 from typing import Any
 
 import pandas as pd
@@ -28,6 +29,7 @@ from slackwater.dask_compat.batches.partitions import (
 from slackwater.dask_compat.batches.pipeline import Pipeline
 from slackwater.dask_compat.batches.stored import opened
 from slackwater.exchange import sharing
+from slackwater.exchange.chunks import has_arrows_floats
 from slackwater.exchange.slices import CannotSliceError, Side, are_even
 from slackwater.task.data.unloaded import Unloaded, loaded, takes_unloaded
 from slackwater.task.worker import let_go_of_inputs, note_cut
@@ -41,7 +43,7 @@ LEAST_FREED = 4 * MIB  # in the mean part, since each costs a millisecond or two
 def cut_output(task: Any, values: dict[Any, Any]) -> Any:
     """The cutter of the task that opens a shuffle's output."""
     (side,) = (values[each] for each in task.dependencies)
-    if type(side) is not Side:
+    if type(side) is not Side or side.firsts:
         return NotImplemented
     if side.size < sizes.room() / 2 and side.stored_size + 2 * side.frame_size < sizes.room():
         return NotImplemented
@@ -95,12 +97,6 @@ def of_parts(function: Callable[[list[Any]], Any], parts: Any) -> Any:
 def cut_parts(task: Any, values: dict[Any, Any]) -> Any:
     """The cutter of a task that only concatenates."""
     return values[PARTS] if type(values[PARTS]) is Spooled else NotImplemented
-
-
-def has_arrows_floats(meta: Any) -> bool:
-    """Those are added chunk by chunk, and a concatenation's chunks are its parts."""
-    dtypes = meta.dtypes if meta.ndim == 2 else [meta.dtype]
-    return any(isinstance(each, pd.ArrowDtype) and each.kind == "f" for each in dtypes)
 
 
 def concatenated(parts: list[Any]) -> Any:
@@ -188,7 +184,7 @@ def _spooled(parts: tuple[Any, ...], witnesses: list[Any]) -> Spooled:
         raise AgainError
     if len(counts) < 2:
         raise CannotSliceError
-    spooled.in_rows = in_rows or set()
+    spooled.in_rows, spooled.seams = in_rows or set(), list(accumulate(counts[:-1]))
     note_cut(len(spooled.counts), 0, time.perf_counter() - began)
     return spooled
 

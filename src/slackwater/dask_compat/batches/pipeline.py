@@ -28,7 +28,7 @@ from slackwater.dask_compat.batches.partitions import (
     index_of,
     whole_of,
 )
-from slackwater.dask_compat.batches.stored import as_part
+from slackwater.dask_compat.batches.stored import as_part, opened
 from slackwater.dask_compat.exact import Check, Operation
 from slackwater.dask_compat.marks import same
 from slackwater.exchange import sharing
@@ -145,6 +145,7 @@ class Pipeline:
             try:
                 if is_kept := bool(is_written and source.settled and _is_steady(source.settled)):
                     values[last] = _as_written(run, last, source.settled)
+                    values[last].seams = source.seams if type(source) is Spooled else []
                 else:
                     is_kept = is_light and source.is_cheap
                     values |= run().spooled(wanted, run if is_kept else None)
@@ -199,12 +200,20 @@ def taken(argument: Any) -> Any:
     """A frame or a `Partition`, from what a reading or a pipeline gave."""
     if type(argument) is _Deferred:
         return argument.pipeline.run(argument.arguments)
-    return argument.take() if type(argument) is Handed else argument
+    return argument.take() if type(argument) is Handed else opened(argument)
 
 
 def as_table(partition: Any) -> Any:
-    """For a lookup table, which is stored. Each merge reads a large file's for itself."""
-    return partition if is_put_off(partition) else whole_of(taken(partition))
+    """For a lookup table, which is stored, so that all of its merges see one version of a file."""
+    if type(rows := spooled_if_large(partition)) is not Spooled or not rows.is_on_disk:
+        return whole_of(rows)
+    return as_part(rows, [sorted(each.tags.items()) for each in _files_in(partition)])
+
+
+def _files_in(value: Any) -> list[File]:
+    if type(value) is _Deferred:
+        return [file for each in value.arguments for file in _files_in(each)]
+    return [value] if isinstance(value, File) else []
 
 
 def spooled_if_large(argument: Any) -> Any:

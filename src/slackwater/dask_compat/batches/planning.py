@@ -36,7 +36,6 @@ from slackwater.dask_compat.batches.parts import (
     PARTS,
     cut_output,
     cut_parts,
-    has_arrows_floats,
     in_turn,
     of_parts,
 )
@@ -54,6 +53,7 @@ from slackwater.dask_compat.expansion.frames import (
 )
 from slackwater.dask_compat.lookups.planning import Indexes
 from slackwater.dask_compat.marks import Marked, same
+from slackwater.exchange.chunks import has_arrows_floats
 from slackwater.exchange.slices import frame_of
 
 Layer = dict[Hashable, Any]
@@ -413,9 +413,17 @@ def _has_cutter(expr: Any) -> bool:
 
 
 def _tree(tree: Any) -> list[tuple[Any, list[Any]]]:
-    """Each task's key and parts. The last is the root."""
-    calls = tree._layer().items()
-    return [(key, call[2][0] if call[0] is apply else call[1]) for key, call in calls]
+    """Each task's key and parts. The last is the root.
+
+    A branch may be stored as batches, so Dask's own root in another graph must not find it.
+    """
+    calls, name = tree._layer(), _other_name(tree._name, "stored")
+
+    def renamed(key: Any) -> Any:
+        return (name, *key[1:]) if key in calls else key
+
+    parts = (call[2][0] if call[0] is apply else call[1] for call in calls.values())
+    return [(renamed(key), [*map(renamed, own)]) for key, own in zip(calls, parts, strict=True)]
 
 
 def _branches(tree: Any, branches: list[tuple[Any, list[Any]]]) -> Iterator[Any]:

@@ -1,7 +1,8 @@
 """Values that wait to be read again: in memory while they are few, and then on the worker's disk.
 
 The file bypasses the page cache, so that a spool takes no memory which the cap doesn't count.
-Values are written, or read ahead, while the task works on others.
+Values are written, or read ahead, while the task works on others. One that comes back with another
+checksum counts as a failure of the disk.
 """
 
 from __future__ import annotations
@@ -16,6 +17,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
 import numpy as np
+from xxhash import xxh3_64_intdigest
 
 from slackwater.config.limits import GIB, MIB, PAGE
 from slackwater.dask_compat.batches import sizes
@@ -36,6 +38,7 @@ class Spool:
         self.size = 0
         self._spans: list[tuple[int, int]] = []  # each value's offset and length
         self._held: dict[int, memoryview] = {}  # by offset, until they are written
+        self._checksums: dict[int, int] = {}  # by offset
         self._writing: deque[tuple[Future[None], int]] = deque()
         self._descriptor: int | None = None
         self._waited = 0.0  # seconds, for writes
@@ -79,6 +82,7 @@ class Spool:
         for part in stored.parts:
             pages[at : (at := at + len(part))] = part
         self._spans.append((self.size, stored.size))
+        self._checksums[self.size] = xxh3_64_intdigest(pages[:at])
         self.size += len(pages)
         most = min(LEAST_WRITTEN, sizes.batch_bytes()) if self.is_on_disk else sizes.held_bytes()
         if self.size - next(iter(self._held)) > most:
@@ -134,6 +138,8 @@ class Spool:
             if not (count := os.preadv(self._descriptor, [pages[done:]], offset + done)):
                 raise OSError("a file has become shorter")
             done += count
+        if xxh3_64_intdigest(pages[:size]) != self._checksums[offset]:
+            raise OSError("a file has been damaged")
         return pages[:size]
 
 

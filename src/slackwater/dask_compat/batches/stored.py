@@ -1,7 +1,8 @@
 """A result as a sink: a large partition is stored as its batches, for a task that joins parts.
 
 Its bytes then depend on its worker's cap. But as nothing else takes it, it can count as a step of
-that task, whose own result shows any change. So its meaning is always the same.
+that task, whose own result shows any change. So its meaning is always the same. A large lookup
+table is stored so too, and means the versions of its files.
 """
 
 from __future__ import annotations
@@ -34,14 +35,16 @@ class WholePart:
         return whole_of, (self.value,)
 
 
-def as_part(rows: Any) -> Any:
-    """`opened` takes it, or what it is loaded as."""
-    return rows if worker.task is None else to_store(rows)  # Dask's schedulers store nothing
+def as_part(rows: Any, versions: Any = None) -> Any:
+    """`opened` takes it, or what it is loaded as. One that several take means its `versions`."""
+    if worker.task is None:  # Dask's schedulers store nothing
+        return rows
+    return to_store(rows) if versions is None else _streamed(rows, versions) or rows.whole()
 
 
 def to_store(rows: Any) -> Streamed | WholePart:
     is_large = type(rows) is Spooled and rows.is_on_disk
-    return (is_large and _streamed(rows)) or WholePart(whole_of(rows))
+    return (is_large and _streamed(rows, WholePart(None))) or WholePart(whole_of(rows))
 
 
 def opened(part: Any) -> Any:
@@ -56,12 +59,12 @@ def opened(part: Any) -> Any:
     return rows
 
 
-def _streamed(rows: Spooled) -> Streamed | None:
+def _streamed(rows: Spooled, meant: Any) -> Streamed | None:
     rows.keep()
     if sum(lengths := rows.spool.lengths) <= INLINE_BYTES:
         return None
     state = memoryview(serialize(vars(rows) | {"spool": None}).tobytes())
     members = chain([state], rows.spool.stored(range(len(lengths))))
-    stored = streamed_bundle([len(state), *lengths], members, meaning_of(WholePart(None), 0))
+    stored = streamed_bundle([len(state), *lengths], members, meaning_of(meant, 0))
     stored.value = rows
     return stored

@@ -7,6 +7,7 @@ that is made from them changes.
 from __future__ import annotations
 
 from collections.abc import Hashable
+from functools import partial
 from importlib import import_module
 from itertools import accumulate, chain, pairwise
 from operator import getitem
@@ -154,9 +155,9 @@ def _unopened(shuffle: Any, is_bare: bool, sources: _Sources) -> Layer:
     layer = _direct(shuffle, is_bare, sources)
     name = shuffle._name
     for place in each_of(shuffle.npartitions):
-        arguments = layer.pop((_NO_INDEX * is_bare + name, place)).args
-        key = _side(name, is_bare), place
-        layer[key] = Task(key, Side, *arguments)
+        output = layer.pop((_NO_INDEX * is_bare + name, place))
+        key, options = (_side(name, is_bare), place), getattr(output.func, "keywords", {})
+        layer[key] = Task(key, Side, *output.args, **options)
     return layer
 
 
@@ -272,6 +273,14 @@ def _ignores_index(shuffle: Any) -> bool:
     return bool(shuffle.ignore_index) and type(shuffle).__name__ != "DiskShuffle"
 
 
+def _shows_chunks(shuffle: Any) -> bool:
+    """In sums of Arrow's floats. A sort's rows are taken again, into one chunk."""
+    from slackwater.exchange.chunks import has_arrows_floats
+
+    is_for_sort = shuffle.original_partitioning_index in ("_partitions", ["_partitions"])
+    return has_arrows_floats(shuffle.frame._meta) and not is_for_sort
+
+
 def _direct(shuffle: Any, is_bare: bool, forms: _Sources) -> Layer:
     from slackwater.dask_compat.batches.shuffles import cut_source
     from slackwater.exchange import frames, notes, summaries, surveys
@@ -312,6 +321,9 @@ def _direct(shuffle: Any, is_bare: bool, forms: _Sources) -> Layer:
         kind, _, token = name.rpartition("-")
         label = f"{kind}-{tokenize(token, spooled or 'by file')}"
     survey = None if is_one_step else TaskRef((f"survey-{label}", 0))
+    output_of: Any = frames.output_of
+    if _shows_chunks(shuffle):
+        output_of = partial(output_of, firsts=tuple(bounds[:-1:together]))
     joins: dict[Any, tuple[Any, ...]] = {}
     for place in (each_of if len(set(wanted)) == len(wanted) else range)(len(wanted)):
         if (output := item(wanted, place)) in joins:
@@ -319,7 +331,7 @@ def _direct(shuffle: Any, is_bare: bool, forms: _Sources) -> Layer:
         else:
             joins[output] = (
                 (name, place),
-                Unopened(frames.output_of),
+                Unopened(output_of),
                 by,
                 meta,
                 index,
