@@ -29,10 +29,10 @@ cutter leaves its task whole, unless it is for memory or a file.
 
 ## How a row gets in
 
-`tests/batches/test_exact.py` runs each operation on 29 columns with one null and one text that is not
+`tests/batches/test_exact.py` runs each operation on 31 columns with one null and one text that is not
 ASCII, in parts and whole. It lowers pandas' limits of a million rows, unless `EXACT_ROWS=1100000` is
 set. It also gives 13 programs a small cap and compares them with Dask's own, for each type if
-`BATCH_ROUNDS=14`. Writing it found three more differences:
+`BATCH_ROUNDS=15`. Writing it found three more differences:
 
 - `duplicated` rounds Arrow's integers past 2⁵³, but only beside a null.
 - Dask calls the series' own `get` or `replace` on a part whose objects are not text.

@@ -67,6 +67,8 @@ COLUMNS = {
     "arrow int": lambda n, null: of_arrow(pa.int64(), n + 2**60 * (n % 2), null),
     "arrow id": lambda n, null: of_arrow(pa.int64(), n, null),
     "arrow float": lambda n, null: of_arrow(pa.float64(), n / 3, null),
+    "arrow nan": lambda n, null: of_arrow(pa.float64(), np.where(n == 2, np.nan, n), null),
+    "Nan": lambda n, null: pd.arrays.FloatingArray(np.where(n == 2, np.nan, n), null),
     "arrow bool": lambda n, null: of_arrow(pa.bool_(), n > 3, null),
     "time": times,
     "zoned": lambda n, null: pd.DatetimeIndex(times(n, null), tz="UTC").tz_convert("Asia/Tokyo"),
@@ -289,7 +291,7 @@ def compare(monkeypatch, tmp_path, name, kind):
 
 @seeds(2 * len(PROGRAMS))
 def test_a_small_cap_gives_what_a_large_one_gives(monkeypatch, tmp_path, seed):
-    """BATCH_ROUNDS=13 gives each program each type."""
+    """BATCH_ROUNDS=15 gives each program each type."""
     turn, at = divmod(seed, len(PROGRAMS))
     compare(monkeypatch, tmp_path, list(PROGRAMS)[at], STORED[(turn + 2 * at) % len(STORED)])
 

@@ -5,16 +5,10 @@ import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
-import pytest
 
 ROWS = 3_000_000
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/nlargest-of-arrow-nans-depends-on-the-cap.md",
-)
 def test_a_key_of_arrows_floats_may_have_nans(client, tmp_path):
     rng, path = np.random.default_rng(0), tmp_path / "all.parquet"
     x = rng.random(ROWS)

@@ -19,17 +19,7 @@ def visits(day, rows=2_000_000):
     return pd.DataFrame({"user": users, "x": 1.0})
 
 
-def open_bug(raises, entry):
-    return pytest.mark.xfail(strict=True, raises=raises, reason=f"journal/bugs/{entry}.md")
-
-
-@pytest.mark.parametrize(
-    "products",
-    [
-        pytest.param(3, marks=open_bug(AttributeError, "split-after-a-reduction-repeats-rows")),
-        pytest.param(3_000, marks=open_bug(AssertionError, "split-after-a-reduction-repeats-rows")),
-    ],
-)
+@pytest.mark.parametrize("products", [3, 3_000])
 def test_the_text_that_a_reduction_gives_is_split(client, products):
     with client.as_current():
         frame = dd.from_map(reviews, range(PARTS), args=[products], meta=reviews(0, 1)[:0])
@@ -38,7 +28,6 @@ def test_the_text_that_a_reduction_gives_is_split(client, products):
     assert (words == 3).all()
 
 
-@open_bug(AssertionError, "stored-branch-reaches-a-plain-root")
 def test_a_graph_that_was_built_with_no_client_shares_a_large_tree(client):
     frame = dd.from_map(visits, range(PARTS), meta=visits(0, 1)[:0])
     totals = frame.groupby("user").x.sum(split_every=2, split_out=1)

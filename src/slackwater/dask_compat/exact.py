@@ -72,7 +72,8 @@ class Operation(Enum):
     DEAL = "deal"  # into buckets, for a merge of two large sides, for distinct rows or for totals
     JOIN = "join"  # a slice at a time
     SORT = "sort"
-    GROUP = "group"
+    EXTREMES = "extremes"  # `nlargest` and `nsmallest`, which need a total order
+    GROUP = "group"  # with `value_counts` and `pivot_table`
 
 
 LOOKS_AT = {
@@ -96,6 +97,7 @@ LOOKS_AT = {
     Operation.DEAL: Types.KEYS & ~Types.ARROW_FLOATS,
     Operation.JOIN: Types.KEYS | Types.INTERVALS | Types.OBJECTS,
     Operation.SORT: Types.KEYS | Types.INTERVALS,
+    Operation.EXTREMES: Types.NUMBERS | Types.TIMES,
     Operation.GROUP: Types.KEYS | Types.OBJECTS,
 }
 CASTS = {  # what each may become

@@ -72,6 +72,8 @@ def _noting(remake: Any, original: Any, /, *args: Any, **kwargs: Any) -> Any:
 
 def _as_it_is(value: Any) -> Any:
     """Its user may assign to it later. Dask's own arrays are copied without their values."""
+    if isinstance(value, list | tuple):
+        return (list if isinstance(value, list) else tuple)(map(_as_it_is, value))
     is_array = hasattr(value, "shape") and hasattr(value, "copy") and not isinstance(value, type)
     return value.copy() if is_array else value
 
@@ -108,7 +110,7 @@ def _concatenated(original: Any, seq: Any, axis: Any = 0, **kwargs: Any) -> Rema
 
 
 def _transposed(original: Any, a: Any, axes: Any = None) -> Remake:
-    a = _as_it_is(a)
+    a, axes = _as_it_is(a), _as_it_is(axes)
     order = np.argsort(np.arange(a.ndim)[list(axes) if axes else slice(None, None, -1)])
     return lambda chunks: original(a.rechunk(tuple(chunks[each] for each in order)), axes)
 

@@ -8,7 +8,9 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
+from slackwater.dask_compat.batches.buckets import require
 from slackwater.dask_compat.batches.partitions import Spacing, Spooled
+from slackwater.dask_compat.exact import Operation
 from slackwater.exchange.slices import CannotSliceError
 
 _COUNTS_SORT = "stable" if int(pd.__version__.partition(".")[0]) >= 3 else "quicksort"
@@ -41,6 +43,8 @@ def cut_extremes(task: Any, values: dict[Any, Any]) -> Any:
     is_flat = rows.sample.index.nlevels == 1 and not rows.spacing.has_freq
     if not is_flat or rows.in_rows or not 0 < count < len(rows) // len(rows.counts) // 4:
         raise CannotSliceError
+    keys = rows.sample if rows.sample.ndim == 1 else rows.sample[task.kwargs["columns"]]
+    require(Operation.EXTREMES, [keys.dtype] if keys.ndim == 1 else keys.dtypes)
     candidates = Spooled(Spacing())
     candidates.spacing.is_even = False
     for batch in rows.batches():
@@ -73,6 +77,7 @@ def counted(columns: Iterable[Any]) -> tuple[Any, Any]:
     """The values of some series that are not missing, as they first come, and how many of each."""
     parts: list[tuple[Any, Any]] = []
     for column in columns:
+        require(Operation.GROUP, [column.dtype])
         parts.append(_merged([(column, None)]))
         if sum(len(counts) for _, counts in parts) > 3 * len(parts[0][1]):
             parts = [_merged(parts)]
