@@ -66,6 +66,21 @@ where one GET had been atomic, and [quicker tokens changed sorts](bugs/planning-
 Guessing where later pages begin costs a third more pages. Dask's own token takes 0.2 ms a file, so
 past 2,000 files it is worked out only if a sort needs it.
 
+### A listing that is whole on any server
+
+At first a part stopped where the next had been told to begin. That [lost files](bugs/listing-leaves-files-out.md),
+since servers differ in what `StartAfter` means. Now a guess only supplies a continuation token, and a
+part stops at a page that has a key from which another has continued. So every key comes from a chain
+of tokens, as in a plain listing, and nothing is assumed of the order.
+
+The listing alone, of 300,000 keys at 40 ms a request, on a busy machine. Three runs each, alternately:
+
+| | One folder | Requests | 300 folders | Requests |
+|---|---|---|---|---|
+| Stopping at the guess, which is wrong | 2.1 to 2.2 s | 407 to 414 | 1.9 to 2.1 s | 407 to 426 |
+| **Stopping where the parts have met** | 2.2 to 2.5 s | 455 to 473 | 2.0 to 2.6 s | 390 to 453 |
+| No guesses, one run | 15.1 s | 300 | 15.6 s | 300 |
+
 ## Ahead and behind
 
 | Option | Outcome |
@@ -114,8 +129,8 @@ timed one by one on a quiet machine.
 | `read_parquet`, in the client | One listing, from up to 32 places at once. Footers for `filters`, row groups or divisions are read 32 at a time |
 | `read_parquet`, in a task | The wanted columns of the wanted row groups come in ranges of about 3 MiB. A partition's later files are fetched while the first is decoded |
 | `read_csv`, `read_json` and `read_text` with a `blocksize` | A block's bytes come in ranges, once |
-| `from_zarr`, `open_zarr` | A chunk takes one request, or ranges if it is over 6 MiB |
-| Any other read of over 6 MiB through s3fs in a task, your own too | It comes in ranges |
+| `from_zarr`, `open_zarr` | A chunk takes one request, or ranges if it is over 6 MiB. If the store sends a checksum, only if it is over s3fs's block size |
+| Any other read of over 6 MiB by one of Dask's readers | It comes in ranges. A user's own call is left to s3fs |
 | `to_parquet`, `to_csv`, `to_json`, `to_orc`, `to_textfiles`, `to_avro` | A file of over 8 MiB goes up in parts of 5 MiB while it is encoded. With `partition_on`, the next file does not wait for it |
 | `to_zarr` | A chunk of 10 MiB or more goes up in parts |
 
@@ -127,8 +142,8 @@ A process has up to 32 connections, unless you set `max_pool_connections` or `ma
 
 | If an object is replaced | Then |
 |---|---|
-| After planning, and one task reads all of it | The task reads the new one, as on Dask |
-| After planning, and several partitions share it | Their tasks raise `s3fs.utils.FileExpired` |
+| After planning, and one task reads all of it, with no planned row groups | The task reads the new one, as on Dask |
+| After planning, otherwise | Their tasks raise `s3fs.utils.FileExpired` |
 | While a task reads it | The task gets one version whole, or raises that error |
 
 A request that is answered with 429, 500, 502, 503 or 504 is sent again after up to 20 ms. The wait
@@ -141,7 +156,7 @@ These take Dask's own path:
 - Any other file system: GCS, Azure, Arrow's (`filesystem="arrow"`), a cache, or a subclass of s3fs's.
 - `version_aware`, `cache_regions`, and `max_concurrency=1`.
 - Reads with `open_file_options` or `read` options, or another engine.
-- Writes with `default_block_size`, `fixed_upload_size`, or `acl` in `s3_additional_kwargs`.
+- Writes with `default_block_size`, `fixed_upload_size`, or any of `s3_additional_kwargs` that `uploads.py` does not list.
 
 ### Ten nights
 

@@ -110,8 +110,8 @@ table. Each had every row once, and nothing was left beside it.
 ### Each writer
 
 A writer that is no longer needed, as after Ctrl-C or an error in another partition, is stopped as if
-it were cancelled, unless it is `once`. So it can't write over a later job's files. A write that
-keeps parts or a ledger waits up to 10 s for that, and removes them, before it raises its error.
+it were cancelled, unless it is `once`. [A later write waits](later-writes-wait.md) for its end. A
+failed write waits up to 10 s for that too, and removes any parts or ledger, before it raises.
 
 | Writer | How it writes |
 |---|---|

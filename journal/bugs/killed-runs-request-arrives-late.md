@@ -8,4 +8,4 @@ Status: fixed
   only headers, and SeaweedFS stored it.
 - **Fix:** s3fs's sockets have `SO_LINGER` of 0, so whatever is unsent is dropped as one closes.
   That holds for every request, the completion of an upload too.
-- **Test:** `tests/objects/test_uploads.py::test_a_closed_connection_sends_nothing_more`
+- **Test:** `tests/objects/test_uploads.py::test_a_killed_writer_sends_nothing_more`

@@ -141,6 +141,7 @@ READS = {
     "arrow": lambda: dd.read_parquet("real/out", filesystem=pyarrow.fs.LocalFileSystem()),
     "csv": lambda: dd.read_csv("real/out/*.csv"),
     "json": lambda: dd.read_json("real/out/*.json"),
+    "delayed": lambda: dd.from_delayed(dd.read_parquet("real/out").to_delayed(), ROWS),
     "merged": lambda: frame().merge(dd.read_parquet("real/out")),
 }
 

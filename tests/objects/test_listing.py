@@ -118,3 +118,11 @@ def test_a_folder_is_planned_with_one_listing_and_one_footer_and_again_once_it_c
     assert read().npartitions == 50 and len(store.log) == 2
     store.objects["t/other.parquet"] = store.objects.pop("t/49.parquet")
     assert read().expr._plan["parts"][-1]["piece"][0] == "bucket/t/other.parquet"
+
+
+def test_a_folder_that_a_pattern_matches_is_not_skipped_where_dask_refuses_it(store, fs):
+    data = pd.DataFrame({"a": [1]}).to_parquet()
+    store.objects |= {"t/a.parquet": data, "t/b.parquet/0.parquet": data}
+    for is_ours in (False, True):
+        with declaring(is_ours), dask.config.set(scheduler="sync"), pytest.raises(ValueError):
+            dd.read_parquet("s3://bucket/t/*.parquet", filesystem=fs).compute()

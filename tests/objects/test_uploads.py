@@ -1,14 +1,15 @@
 """An upload in parts leaves the whole object or nothing, by the time that its writer ends."""
 
-import asyncio
 import hashlib
+import os
 import random
 import socket
+import subprocess
+import sys
 import threading
 
 import pytest
 import s3fs
-from fsspec.asyn import sync
 
 from slackwater.dask_compat.writing.drafts import whole
 from tests.libraries import s3
@@ -88,20 +89,27 @@ def test_an_option_that_is_not_listed_leaves_the_upload_to_s3fs(store, option):
     assert [each[2] for each in store.asked("PUT")] == [{}]
 
 
-def test_a_closed_connection_sends_nothing_more():
-    """It is reset, which drops what its kernel has yet to send. A kill closes it likewise."""
+WRITERS = {
+    "s3fs": "s3fs.S3FileSystem(key='dummy', secret='dummy', endpoint_url=url).pipe('b/k', b'x')",
+    "arrow": "pyarrow.fs.S3FileSystem(access_key='dummy', secret_key='dummy', region='us-east-1', "
+    "endpoint_override=url).open_output_stream('b/k').close()",
+}
+THROUGH_ARROW = pytest.mark.xfail(
+    strict=True, reason="journal/bugs/killed-runs-request-through-arrow.md"
+)
 
-    async def begin_and_abandon():
-        put = asyncio.ensure_future(fs._call_s3("put_object", Bucket="b", Key="k", Body=DATA))
-        connection, _ = await asyncio.to_thread(server.accept)
-        await asyncio.to_thread(connection.recv, 1)
-        put.cancel()
-        await asyncio.gather(put, return_exceptions=True)
-        return connection
 
+@pytest.mark.parametrize("kind", ["s3fs", pytest.param("arrow", marks=THROUGH_ARROW)])
+def test_a_killed_writer_sends_nothing_more(kind):
+    """Its connection is reset, which drops whatever its kernel has yet to send."""
     with socket.create_server(("127.0.0.1", 0)) as server:
-        address = f"http://127.0.0.1:{server.getsockname()[1]}"
-        fs = s3fs.S3FileSystem(key="dummy", secret="dummy", endpoint_url=address)
-        with sync(fs.loop, begin_and_abandon) as connection, pytest.raises(ConnectionResetError):
+        url = f"http://127.0.0.1:{server.getsockname()[1]}"
+        script = f"import slackwater, s3fs, pyarrow.fs; url = {url!r}; {WRITERS[kind]}"
+        env = os.environ | {"AWS_EC2_METADATA_DISABLED": "true"}
+        with subprocess.Popen([sys.executable, "-c", script], env=env) as writer:
+            connection, _ = server.accept()
+            connection.recv(1)
+            writer.kill()
+        with connection, pytest.raises(ConnectionResetError):
             while connection.recv(1 << 16):
                 pass

@@ -124,7 +124,9 @@ class _Planner(_Engine):  # type: ignore[misc]
             fs, paths, *others[:] = _Engine.extract_filesystem(url, system, {**dataset}, *options)
             return fs, paths
 
-        return *find_files(url, open_url, Snapshot.matching), *others
+        # Given a file system, Dask does not skip the folders that a pattern matches.
+        search = Snapshot.matching if system in (None, "fsspec") else lambda *_: []
+        return *find_files(url, open_url, search), *others
 
     @classmethod
     def _construct_collection_plan(cls, info: dict[str, Any]) -> Any:

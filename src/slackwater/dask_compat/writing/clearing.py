@@ -18,7 +18,8 @@ from dask.task_spec import DataNode, Task
 from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.exchanges.switch import runs_exchanges
 from slackwater.dask_compat.writing import arrays
-from slackwater.dask_compat.writing.drafts import is_disk, protocols
+from slackwater.dask_compat.writing.arguments import calls_in
+from slackwater.dask_compat.writing.drafts import beneath, is_disk, protocols
 from slackwater.dask_compat.writing.targets import await_earlier_writers, path_in, target_of
 from slackwater.objects import is_s3
 
@@ -105,13 +106,16 @@ def _before_zarr(client: Any, place: Place | None, sources_if_cleared: list[Any]
 def zarr_place(store: Any, inner: str | None = None, options: Any = None) -> Place | None:
     """Of an array, a store or a URL. None if it is in no file system."""
     from fsspec import filesystem, url_to_fs
+    from fsspec.utils import get_protocol
 
     if arrays.is_zarr(store):
         store, inner = store.store, store.path
-    if hasattr(store, "store"):  # Zarr's `StorePath`
+    if type(store).__name__ == "StorePath":
         store, inner = store.store, f"{store.path}/{inner or ''}"
     if isinstance(store, str | os.PathLike):
-        fs, root = url_to_fs(os.fspath(store), **options or {})
+        *wrappers, url = os.fspath(store).split("::")  # opening an archive would read it
+        options = (options or {}).get(get_protocol(url)) if wrappers else options
+        fs, root = url_to_fs(url, **options or {})
     else:
         fs = getattr(store, "fs", None) or filesystem("file")
         fs, root = getattr(fs, "sync_fs", fs), getattr(store, "root", getattr(store, "path", None))
@@ -160,18 +164,26 @@ def _files_read(top: Any) -> Iterator[Place]:
     from dask.dataframe.dask_expr.io.parquet import ReadParquetFSSpec, ReadParquetPyarrowFS
     from fsspec.implementations.arrow import ArrowFSWrapper
 
-    from slackwater.dask_compat.reading.parquet import pieces_of
-
     seen = set[int]()
     for expr in top.walk():
         if isinstance(expr, ReadParquetFSSpec):
-            fs, parts = expr._dataset_info["fs"], () if expr._plan["empty"] else expr._plan["parts"]
-            yield from ((fs, each["piece"][0]) for part in parts for each in pieces_of(part))
+            parts = [] if expr._plan["empty"] else expr._plan["parts"]
+            yield from _planned(expr._dataset_info["fs"], parts)
         elif isinstance(expr, ReadParquetPyarrowFS):
             fs = ArrowFSWrapper(expr.fs)
             yield from ((fs, each.fragment.path) for each in expr._dataset_info["fragments"])
         else:
             yield from _opened_in(expr.operands, seen)
+
+
+def _planned(fs: Any, parts: list[Any]) -> Iterator[Place]:
+    """Off a disk there are no links, so one file stands for its folder."""
+    pieces = (each for part in parts for each in (part if type(part) is list else [part]))
+    named = (each["piece"][0] for each in pieces if type(each) is dict and "piece" in each)
+    paths: Iterable[str] = (each for each in named if isinstance(each, str))
+    if not is_disk(beneath(fs, "")[0]):
+        paths = {path.rpartition("/")[0]: path for path in paths}.values()
+    return ((fs, path) for path in paths)
 
 
 def _opened_in(value: Any, seen: set[int]) -> Iterator[Place]:
@@ -184,7 +196,10 @@ def _opened_in(value: Any, seen: set[int]) -> Iterator[Place]:
     elif type(value) in (list, tuple):
         inner = value
     elif isinstance(value, Task):
-        inner = value.args
+        for function, args in calls_in(value, {}):
+            for each in (function, *args):
+                is_reader = type(each).__name__ == "ParquetFunctionWrapper"
+                yield from _planned(each.fs, args) if is_reader else _opened_in(each, seen)
     elif type(value) is DataNode:
         inner = [value.value]
     elif isinstance(value, Delayed):
