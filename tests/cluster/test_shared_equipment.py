@@ -1,0 +1,98 @@
+"""Open bugs in what tasks with several slots, or with GPUs, share with others."""
+
+import os
+import re
+import sys
+import time
+
+import cloudpickle
+import pytest
+
+from slackwater import Client, LocalCluster
+from slackwater.system.gpus import GPU_VARIABLE
+from tests.deploy.processes import eventually
+
+cloudpickle.register_pickle_by_value(sys.modules[__name__])
+
+
+def bug(name):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
+
+
+@pytest.fixture(scope="module")
+def client():
+    options = {"resources": {"GPU": 2, "db": 2}, "memory_limit": "1GiB"}
+    with (
+        LocalCluster(n_workers=1, threads_per_worker=4, **options) as cluster,
+        Client(cluster, set_as_default=False) as client,
+    ):
+        yield client
+
+
+def hold(path):
+    path.touch()
+    while path.exists():
+        time.sleep(0.02)
+    return os.environ.get(GPU_VARIABLE)
+
+
+def devices_and_running(folder):
+    return os.environ[GPU_VARIABLE], {each.name for each in folder.iterdir()}
+
+
+@bug("whole-gpu-is-shared")
+def test_a_task_that_asks_for_a_whole_gpu_has_it_alone(client, tmp_path):
+    halves = {}
+    for name in "abc":  # the first two share a device
+        halves[name] = client.submit(hold, tmp_path / name, resources={"GPU": 0.5})
+        eventually((tmp_path / name).exists)
+    (tmp_path / "a").unlink()
+    halves["a"].result(120)
+    whole = client.submit(devices_and_running, tmp_path, resources={"GPU": 1})
+    try:
+        device, running = whole.result(15)
+    except TimeoutError:  # it waits for a device, as it should
+        device, running = None, set()
+    finally:
+        for name in "bc":
+            (tmp_path / name).unlink()
+    assert device not in {halves[name].result(120) for name in running}
+
+
+class Model:
+    def __init__(self):
+        self.words, self.calls = {i: str(i) for i in range(500_000)}, 0
+
+    def __setstate__(self, state):
+        self.__dict__.update(state, loaded_in=os.urandom(8))
+
+
+def predict(model, _):
+    model.calls += 1
+    return model.loaded_in
+
+
+SHARING = bug("equipped-tasks-share-no-hot-value")
+
+
+@pytest.mark.parametrize("name", ["db", pytest.param("GPU", marks=SHARING)])
+def test_a_hot_value_is_loaded_once_whatever_its_tasks_ask_for(client, name):
+    model = client.submit(Model, pure=False)
+    futures = [client.submit(predict, model, i, resources={name: 0.5}) for i in range(50)]
+    assert len(set(client.gather(futures))) <= 8
+
+
+def span():
+    began = time.monotonic()
+    time.sleep(1)
+    return began, time.monotonic()
+
+
+@bug("wide-tasks-pass-max-slots")
+def test_max_slots_counts_each_slot_of_a_task(fleet):
+    fleet.start(workers=2, slots=2, cap="384MiB")
+    token = re.search(r"user-\S+", fleet.command("user", "add", "ann").stdout)[0]
+    fleet.command("user", "set", "ann", "--max-slots=2").check_returncode()
+    ann = fleet.client(token=token)
+    spans = ann.gather([ann.submit(span, resources={"slots": 2}, pure=False) for _ in range(4)])
+    assert max(sum(began <= at < ended for began, ended in spans) for at, _ in spans) == 1

@@ -1,0 +1,73 @@
+"""Open bugs in how tasks with resources are placed, and in telling that a job stands still."""
+
+import pytest
+from core.graph_rig import Rig, sent, state
+
+from slackwater.core.scheduler.base import tuning
+from slackwater.core.scheduler.tasks.kept_quota import KeptQuota
+from slackwater.protocol.workers import Recall, Returned
+
+
+def bug(name):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
+
+
+def join_with_four_slots(rig, name):
+    worker = rig.join(name, slots=4)
+    worker.all_slots = 4
+    rig.engine.membership.fit_slots(worker)
+
+
+@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=bug("steady-redoing-fails"))])
+def test_a_job_is_redone_though_a_worker_that_it_never_used_keeps_restarting(monkeypatch, restarts):
+    monkeypatch.setattr(KeptQuota, "is_crowded", True)  # as with another user's data
+    monkeypatch.setattr(tuning, "MOST_SETBACKS", 3)
+    monkeypatch.setattr(tuning, "STANDSTILL_SECONDS", 0.0)
+    rig = Rig("a")
+    chain = [rig.made(on="a")]
+    for _ in range(12):
+        chain.append(rig.made(chain[-1], on="a"))
+    total = rig.submit(chain[-1], on="a")
+    rig.release(*chain)
+    rig.kill("a")
+    rig.join("a")
+    rig.pass_time(rig.cluster.settings.worker_timeout + 1)
+    for each in chain:
+        if total.error:
+            break
+        rig.finish(each)
+        if restarts:
+            rig.join("idle")
+            rig.kill("idle")
+        rig.pass_time(rig.cluster.settings.worker_timeout + 1)
+    assert (total.error, state(total)) == (None, "running")
+
+
+@bug("wide-task-starves")
+def test_a_task_with_four_slots_starts_among_another_users_tasks_with_two():
+    rig = Rig()
+    join_with_four_slots(rig, "a")
+    anns = [rig.submit(resources={"slots": 2}) for _ in range(30)]
+    bobs = rig.submit(resources={"slots": 4}, session=rig.client("bob"))
+    for _ in range(20):
+        if state(bobs) != "running":
+            rig.finish(next(each for each in anns if state(each) == "running"))
+            rig.pass_time(5)
+    assert state(bobs) == "running"
+
+
+@bug("booked-tasks-wait-beside-an-idle-worker")
+def test_tasks_with_a_resource_do_not_wait_for_a_long_task_while_a_worker_is_idle():
+    rig = Rig()
+    busy, idle = rig.join("a", db=2), rig.join("b", db=2)
+    long = rig.submit(on="a", group="long")
+    short = [rig.submit(resources={"db": 1}) for _ in range(6)]
+    for _ in range(20):
+        rig.pass_time(5)
+        recalled = {key for each in sent(busy, Recall) for key in each.keys} - {long.key}
+        if keys := [key for key in sorted(recalled) if key in busy.assigned]:
+            rig.say(busy, Returned(keys))
+        for each in short:
+            if state(each) == "running" and each.task.worker is idle:
+                rig.finish(each)
+    assert all(each.ready for each in short)
