@@ -1,4 +1,4 @@
-"""Open bugs in how tasks with resources are placed, and in telling that a job stands still."""
+"""How tasks with resources are placed, and when a job is taken to stand still."""
 
 import pytest
 from core.graph_rig import Rig, sent, state
@@ -18,7 +18,7 @@ def join_with_four_slots(rig, name):
     rig.engine.membership.fit_slots(worker)
 
 
-@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=bug("steady-redoing-fails"))])
+@pytest.mark.parametrize("restarts", [False, True])
 def test_a_job_is_redone_though_a_worker_that_it_never_used_keeps_restarting(monkeypatch, restarts):
     monkeypatch.setattr(KeptQuota, "is_crowded", True)  # as with another user's data
     monkeypatch.setattr(tuning, "MOST_SETBACKS", 3)
@@ -41,6 +41,28 @@ def test_a_job_is_redone_though_a_worker_that_it_never_used_keeps_restarting(mon
             rig.kill("idle")
         rig.pass_time(rig.cluster.settings.worker_timeout + 1)
     assert (total.error, state(total)) == (None, "running")
+
+
+@bug("small-losses-fail-a-job-that-gains")
+def test_a_job_that_gains_more_than_each_loss_takes_is_not_failed(monkeypatch):
+    monkeypatch.setattr(KeptQuota, "is_crowded", True)
+    monkeypatch.setattr(tuning, "MOST_SETBACKS", 3)
+    monkeypatch.setattr(tuning, "STANDSTILL_SECONDS", 0.0)
+    rig = Rig("a", "flaky")
+    small, parts = rig.made(on="flaky"), [rig.made(on="a") for _ in range(24)]
+    total = rig.submit(small, *parts, on="a")
+    rig.release(small, *parts)
+    rig.kill("a")
+    rig.join("a")
+    for _ in range(8):  # three parts are gained, and one is lost and made again
+        rig.kill("flaky")
+        rig.join("flaky")
+        rig.pass_time(rig.cluster.settings.worker_timeout + 1)
+        assert total.error is None
+        for _ in range(3):
+            rig.finish(next(each for each in parts if state(each) == "running"))
+        rig.finish(small)
+    assert state(total) == "running"
 
 
 @bug("wide-task-starves")
