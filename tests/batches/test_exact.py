@@ -206,7 +206,8 @@ def are_equal(one, other):
     frames = (each.to_frame() if each.ndim == 1 else each for each in (one, other))
     pairs = zip(*([column for _, column in each.items()] for each in frames), strict=True)
     return all(
-        a.astype(object).equals(b.astype(object)) and describe(a.head(200)) == describe(b.head(200))
+        (a.equals(b) or a.astype(object).equals(b.astype(object)))
+        and describe(a.head(200)) == describe(b.head(200))
         for a, b in pairs
     )
 
@@ -300,6 +301,7 @@ def test_a_small_cap_gives_what_a_large_one_gives(monkeypatch, tmp_path, seed):
     ("name", "kind"),
     [
         ("large join", "arrow int"),
+        ("large join", "int"),
         ("distinct", "arrow id"),
         ("distinct", "arrow int"),
         ("join", "arrow int"),

@@ -14,6 +14,7 @@ from slackwater.dask_compat.batches import sizes, spool
 from slackwater.dask_compat.batches.partitions import File
 from slackwater.dask_compat.exchanges import declaring
 from slackwater.exchange import sharing
+from slackwater.exchange.chunks import TAKE_KEEPS_CHUNKS
 from slackwater.serialization import deserialize, serialize
 from slackwater.task.data.disk import NoRoomError
 from tests.exchange.test_differential import check, parts
@@ -46,7 +47,9 @@ def test_shuffled_floats_have_dasks_chunks(options, ignore_index):
     check(lambda: frame.shuffle("k", ignore_index=ignore_index, **options), chunks)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/arrow-chunks-still-differ.md")
+@pytest.mark.xfail(
+    TAKE_KEEPS_CHUNKS, strict=True, reason="journal/bugs/arrow-chunks-still-differ.md"
+)
 def test_floats_keep_their_chunks_through_a_stage_that_moves_no_row():
     check(lambda: dd.from_pandas(floats(300), 7).shuffle("k", max_branch=2), chunks)
 

@@ -48,10 +48,15 @@ def test_a_plugin_does_not(client):
     assert client.submit(lambda: sys.found_pandas).result() is False
 
 
-def test_a_tasks_own_merge_is_given_its_rows(client):
+def test_only_dasks_merge_is_given_its_rows(client):
     def merged():
+        from slackwater.dask_compat.lookups.merging import merge_partitions
+
         keys = pd.DataFrame({"k": range(0, 90_000, 3)}).iloc[::-1]
-        with mock.patch("pandas.core.reshape.merge.get_join_indexers", None):
-            return keys.merge(keys[keys.k % 2 == 0]).k.tolist()
+        even = keys[keys.k % 2 == 0]
+        with mock.patch("pandas.core.reshape.merge.get_join_indexers", side_effect=LookupError):
+            with pytest.raises(LookupError):
+                keys.merge(even)
+            return merge_partitions(keys, even, result_meta=keys.iloc[:0]).k.tolist()
 
     assert client.submit(merged).result() == list(range(0, 90_000, 6))[::-1]

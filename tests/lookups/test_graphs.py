@@ -1,6 +1,7 @@
 """Each way of using a lookup table builds one index, and gives Dask's own partitions."""
 
 import random
+from unittest.mock import Mock
 
 import dask.dataframe as dd
 import numpy as np
@@ -125,3 +126,12 @@ def test_an_outer_merge_that_widens_both_sides_has_dasks_blocks(monkeypatch, ord
     monkeypatch.setattr(sizes, "memory_limit", lambda: 150_000)
     merged = left.merge(right, "outer", on="k", broadcast=False, npartitions=2)
     check(lambda: merged, describe_with_blocks, all_hops=[1])
+
+
+def test_a_merge_of_shuffled_partitions_builds_an_index(monkeypatch):
+    monkeypatch.setattr(matching, "LEAST_ROWS", 0)
+    monkeypatch.setattr(joins, "_can_use_index", lambda *_: False)  # which is the cutter's way
+    monkeypatch.setattr(matching, "pairs_between", found := Mock(wraps=matching.pairs_between))
+    left, right = (dd.from_pandas(pd.DataFrame({"k": range(99), name: 1}), 3) for name in "ab")
+    assert sum(map(len, parts(lambda: left.merge(right, on="k", broadcast=False), 1))) == 99
+    assert found.call_count == 3

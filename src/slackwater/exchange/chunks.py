@@ -12,6 +12,8 @@ from typing import Any
 
 import pandas as pd
 
+TAKE_KEEPS_CHUNKS = int(pd.__version__.partition(".")[0]) >= 3  # if it moves no row
+
 
 def is_arrows_float(dtype: Any) -> bool:
     return isinstance(dtype, pd.ArrowDtype) and dtype.kind == "f"

@@ -17,7 +17,7 @@ import numpy as np
 import pandas as pd
 
 from slackwater.exchange import columns, notes, orders, sharing, surveys
-from slackwater.exchange.chunks import is_arrows_float, rechunk
+from slackwater.exchange.chunks import TAKE_KEEPS_CHUNKS, is_arrows_float, rechunk
 from slackwater.exchange.dictionaries import Dictionaries, add_codes, without_categories
 from slackwater.exchange.encodings import encoded
 from slackwater.exchange.following import Following
@@ -136,7 +136,9 @@ def output_of(
     pieces = pieces_of(section)
     is_sorted_later = survey is not None and survey.differences is not None
     runs = pieces.runs_by_layout() if is_sorted_later else pieces.runs()
-    is_in_pieces = firsts and not (survey and survey.route.is_cut_out(output))
+    route = survey and survey.route
+    is_taken = route and route.is_cut_again and not (TAKE_KEEPS_CHUNKS and route.is_alone(output))
+    is_in_pieces = firsts and not is_taken
     seams = np.unique(sources_of(runs).searchsorted(firsts)).tolist() if is_in_pieces else []
     whole = join(runs, by, meta, index, output, survey, dictionaries=dictionaries)
     return rechunk(whole, seams, is_arrows_float) if firsts else whole

@@ -38,9 +38,9 @@ class Route(NamedTuple):
         """Whether each node of the last stage is cut up into several outputs."""
         return self.stages > 1 and self.outputs != self.partitions
 
-    def is_cut_out(self, output: int) -> bool:
-        """Whether it shares its node of the last stage with other outputs."""
-        return self.is_cut_again and not self.outputs - self.partitions <= output < self.partitions
+    def is_alone(self, output: int) -> bool:
+        """Whether no other output is cut out of its node of the last stage."""
+        return self.outputs - self.partitions <= output < self.partitions
 
     def reach(self, labels: Numbers) -> bytes:
         """A bit for each node that has rows for several outputs, set if these rows pass it."""

@@ -43,6 +43,16 @@ class _Dealt:
             yield sharing.arranged(frame, *self._layout).assign(**{self._label: numbers})
 
 
+def _without_numbers(merged: Any) -> tuple[Any, list[Any]]:
+    """And those columns. Taking them out can split a block, which is joined again."""
+    kept = np.flatnonzero(~merged.columns.isin(_NUMBERS)).tolist()
+    places = {old: new for new, old in enumerate(kept)}
+    groups = ([places[at] for at in each if at in places] for each in sharing.groups_of(merged))
+    in_rows = {places[at] for at in sharing.by_rows(merged) if at in places}
+    numbers = [merged.pop(each).to_numpy() for each in _NUMBERS]
+    return sharing.arranged(merged, [each for each in groups if each[1:]], in_rows), numbers
+
+
 class Hashed(Source):
     """pandas gives rows in the order of the leading side's, and then of the other's."""
 
@@ -59,8 +69,8 @@ class Hashed(Source):
         self._layout: Layout | None = None
         span = -(-(right if how == "right" else left).rows // count)
         total, is_repeated = 0, False
-        for merged in filter(len, map(merge, left, right)):
-            numbers = [merged.pop(each).to_numpy() for each in _NUMBERS]
+        for pair in filter(len, map(merge, left, right)):
+            merged, numbers = _without_numbers(pair)
             leading, other = numbers[:: -1 if how == "right" else 1]
             self._note(merged)
             if (np.diff(leading) < 0).any():
