@@ -129,7 +129,7 @@ LOOKS(int, eaccess, AT_FDCWD, (const char *path, int mode), path, mode)
 LOOKS(int, euidaccess, AT_FDCWD, (const char *path, int mode), path, mode)
 LOOKS(int, faccessat, folder, (int folder, const char *path, int mode, int flags), folder, path, mode, flags)
 LOOKS(int, chdir, AT_FDCWD, (const char *path), path)
-LOOKS(DIR *, opendir, AT_FDCWD, (const char *path), path)
+LOOKS(DIR *, opendir, AT_FDCWD, (const char *path), note_look(READS, AT_FDCWD, path))
 LOOKS(ssize_t, readlink, AT_FDCWD, (const char *path, char *text, size_t size), path, text, size)
 LOOKS(ssize_t, listxattr, AT_FDCWD, (const char *path, char *names, size_t size), path, names, size)
 LOOKS(ssize_t, llistxattr, AT_FDCWD, (const char *path, char *names, size_t size), path, names, size)
@@ -139,7 +139,7 @@ LOOKS(int, statx, folder, (int folder, const char *path, int flags, unsigned mas
 
 static int is_removed(DIR *folder, const char *name) {
     int saved = errno;
-    const char *own = FOUND(dirfd(folder), name);
+    const char *own = IN_REPLAY(dirfd(folder), name, FINDING);
     int is = own != name && !exists(own);
     return errno = saved, is;
 }
