@@ -18,16 +18,15 @@ from dask.core import flatten
 from dask.task_spec import Task, TaskRef
 from fsspec.implementations.dirfs import DirFileSystem
 
-from slackwater.client.recall.files import FileNotes, Files
+from slackwater.client.recall.files import Files
 from slackwater.client.recall.modules import Modules
 from slackwater.client.recall.names import Namer
 from slackwater.dask_compat.reading.blocks import ListedFile
 from slackwater.graph import compile_graph
 from slackwater.graph.batch import NOTE_VALUE
-from slackwater.protocol.tasks import UNSEEN_FILES, path_digest
 from tests.libraries.s3 import S3
 
-MODULES = Modules({})
+MODULES = Modules()
 VALUES = [
     *(0, 1, 1.0, True, -0.0, 0.0, None, "1", b"1", "a" * 300, "a" * 301, (1,), [1], {1}, ((1,),)),
     *({"a": 1}, {"a": (1,)}, {"a": [1]}, {"b": 1}, {1: "a"}, [[1]], ["1"], slice(1), slice(1, 2)),
@@ -37,7 +36,7 @@ VALUES = [
 
 
 def names_of(graph, keys, modules=MODULES):
-    namer, start = Namer(modules, Files(None, True), 0), itertools.count(1, 1 << 20)
+    namer, start = Namer(modules, Files(), 0), itertools.count(1, 1 << 20)
     token, outputs = NOTE_VALUE.set(namer.note), {}
     try:
         for batch in compile_graph(graph, keys, lambda _: next(start)).batches():
@@ -110,7 +109,7 @@ def test_a_changed_file_changes_the_name_in_whatever_form_it_is_given(given, tmp
     (path := tmp_path / "day").write_text("old")
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("HOME", str(tmp_path))
-    graph, modules = {"x": Task("x", describe, given(str(path)))}, Modules({})
+    graph, modules = {"x": Task("x", describe, given(str(path)))}, Modules()
     before = names_of(graph, ["x"], modules)
     assert names_of(graph, ["x"], modules) == before
     path.write_text("newer")
@@ -143,6 +142,30 @@ def test_an_object_is_looked_up_only_through_a_file_system_that_its_task_is_give
         s3.before = lambda *request: asked.append(request)
         assert name(url, options) != name(url, options)
         assert not asked
+
+
+def test_inputs_that_trade_places_change_the_name(tmp_path):
+    graph = {"x": Task("x", describe, TaskRef("a"), TaskRef("b"))}
+    for name in "ab":
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "score").write_text(name)
+        graph[name] = Task(name, describe, str(tmp_path / name / "score"))
+    before = names_of(graph, ["x"])
+    aside = (tmp_path / "a").rename(tmp_path / "aside")
+    (tmp_path / "b").rename(tmp_path / "a")
+    aside.rename(tmp_path / "b")
+    assert names_of(graph, ["x"]) != before
+
+
+def test_a_folder_of_code_and_a_package_that_is_installed_again_count(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(tmp_path)
+    found = set()
+    for release in ("1", "22"):
+        for name in ("nightly_steps/load.py", "pricing-0.1.dist-info/RECORD"):
+            (tmp_path / name).parent.mkdir(exist_ok=True)
+            (tmp_path / name).write_text(release)
+        found |= {(modules := Modules()).digest("nightly_steps"), modules.packages}
+    assert len(found) == 4
 
 
 def name_of(*arguments):
@@ -192,6 +215,7 @@ def test_a_file_system_counts_beside_a_listed_reader_and_under_a_folder():
 
     with S3() as s3:
         system = s3fs.S3FileSystem(**s3.options)
+        system.pipe("bucket/day", b"1")
         read = ListedFile(system, "bucket/day", 1, "tag")
         folder = DirFileSystem("bucket/in", target_protocol="s3", target_options=s3.options)
         for number, given in enumerate([(read, system, "bucket/in/rates"), (folder, "rates")]):
@@ -224,26 +248,3 @@ def test_no_option_of_a_file_system_is_looked_up():
     system = Vault(secret="half/of/secret", more={"hosts": ["https://vault.invalid/v1"]})
     assert name_of(system, "tables/rates") == name_of(system, "tables/rates")
     assert set(Vault.asked) == {"tables"}
-
-
-@pytest.mark.parametrize("writer", ["a task", "another", "unknown"])
-def test_a_changed_file_keeps_its_first_version_unless_no_task_wrote_it(tmp_path, writer):
-    (folder := tmp_path / "real").mkdir()
-    (tmp_path / "link").symlink_to(folder)
-    changed = {"made", "grown", "removed", "rewritten"}
-    paths = {each: tmp_path / "link" / each for each in ("same", *changed)}
-    for name in paths.keys() - {"made"}:
-        paths[name].write_text("first")
-    first = FileNotes(b"", b"", 0.0)
-    before = {name: first.version(str(path), False) for name, path in paths.items()}
-    paths["made"].write_text("new")
-    paths["grown"].write_text("first and more")
-    paths["removed"].unlink()
-    paths["rewritten"].write_text("other and more")
-    own = b"".join(path_digest(bytes(folder / each)) for each in changed)
-    written = {"a task": own, "another": b"", "unknown": UNSEEN_FILES}[writer]
-    second = FileNotes(first.take_new(), written, 0.0)
-    renamed = {each for each in paths if second.version(str(paths[each]), False) != before[each]}
-    assert renamed == (changed if writer == "another" else set())
-    assert second.doubted == {str(paths[each]) for each in changed - renamed}
-    assert {second.is_tasks_work(str(paths[each])) for each in changed} == {writer == "a task"}

@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 from dask.utils import funcname
 from msgspec.structs import replace
 
-from slackwater.client import actors, work
+from slackwater.client import actors, reloads, work
 from slackwater.client.arguments import (
     CALL_ARGUMENTS,
     CallOptions,
@@ -181,6 +181,8 @@ class Calling(Connection):
         shared = shared_token(func, kwargs, bulletin := Bulletin()) + "".join(
             self._uploaded.values()
         )
+        if reloads.count:
+            shared += f" {reloads.count}"
         if kit := self.kits.current():
             shared += token_of(kit)
         if mark := current_mark():  # it must not share the run of an unmarked call

@@ -39,6 +39,7 @@ class Kits:
         self.packed_sources: dict[str, reloads.Sources] = {}  # of packages, by digest
         self.others_sources: dict[str, reloads.Sources] = {}  # the newest from this process
         self._inherits = inherits
+        reloads.watch()
 
     @property
     def has_packages(self) -> bool:

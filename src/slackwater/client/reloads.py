@@ -15,11 +15,16 @@ from pathlib import Path
 
 from xxhash import xxh3_128_intdigest
 
+from slackwater.dask_compat import divisions
+from slackwater.system.versions import is_installed
+
 Sources = dict[str, int]  # a digest of each Python file that was sent, by its real path
 
+count = 0  # of reloads of the user's own modules
 _stems: set[str] = set()  # the last parts of those modules' names
 _changed_at: dict[str, int] = {}  # when each file was last read
 _imported: dict[str, tuple[str, int | None]] = {}  # since then, by path: a name and a digest
+_archived: dict[tuple[str, int | None], list[Sources]] = {}  # by each member's module and digest
 
 
 class _Witness:
@@ -27,25 +32,35 @@ class _Witness:
 
     @staticmethod
     def find_spec(name: str, path: Sequence[str] | None = None, target: object = None) -> None:
+        if target is not None and not is_installed(str(getattr(target, "__file__", ""))):
+            global count
+            count += 1
+            divisions.note_new_code()
         spec = PathFinder.find_spec(name, path) if name.rpartition(".")[2] in _stems else None
         if spec and spec.origin:
             origin = os.path.realpath(spec.origin)
-            _imported[origin] = name, _digest(origin)
+            _imported[origin] = name, (digest := _digest(origin))
+            for sources in _archived.get((name, digest), ()) if digest else ():
+                sources[origin] = digest or 0
+
+
+def watch() -> None:
+    if _Witness not in sys.meta_path:
+        sys.meta_path.insert(0, _Witness)
 
 
 def note_sources(files: Iterable[Path]) -> Sources:
-    """Of files that are being sent. An archive stands for the imported files that it has."""
+    """Of files that are being sent. An archive stands for the files here that equal its members."""
     sources: Sources = {}
     for file in files:
-        for each in _imported_from(file) if file.suffix in (".zip", ".egg", ".whl") else [file]:
+        for each in _copies(file, sources) if file.suffix in (".zip", ".egg", ".whl") else [file]:
             if each.suffix == ".py" and (digest := _digest(path := os.path.realpath(each))):
                 sources[path] = digest
                 _stems.add(_stem_of(each))
                 _changed_at[path] = os.stat(path).st_ctime_ns
                 if path in _imported:  # the user means this version, whichever is loaded
                     _imported[path] = _imported[path][0], digest
-    if sources and _Witness not in sys.meta_path:
-        sys.meta_path.insert(0, _Witness)
+    watch()
     return sources
 
 
@@ -85,14 +100,18 @@ def _stem_of(file: Path) -> str:
     return file.parent.name if file.stem == "__init__" else file.stem
 
 
-def _imported_from(archive: Path) -> list[Path]:
+def _copies(archive: Path, sources: Sources) -> list[Path]:
+    """Of its members. One that is not yet on the import path joins `sources` as it is imported."""
     with contextlib.suppress(OSError, zipfile.BadZipFile), zipfile.ZipFile(archive) as opened:
-        found = []
+        found: list[Path] = []
         for member in (each for each in opened.namelist() if each.endswith(".py")):
             name = member.removesuffix(".py").removesuffix("/__init__").replace("/", ".")
-            file = getattr(sys.modules.get(name), "__file__", None)
-            if file and _digest(file) == xxh3_128_intdigest(opened.read(member)):
-                found.append(Path(file))
+            digest = xxh3_128_intdigest(opened.read(member))
+            _stems.add(name.rpartition(".")[2])
+            _archived.setdefault((name, digest), []).append(sources)
+            files = [os.path.join(folder, member) for folder in sys.path]
+            files.append(getattr(sys.modules.get(name), "__file__", None) or "")
+            found += (Path(each) for each in files if _digest(each) == digest)
         return found
     return []
 

@@ -26,7 +26,7 @@ from slackwater.client.futures import Future, await_ends
 from slackwater.client.kits import unchecked
 from slackwater.client.naming import unique_token
 from slackwater.client.operations import Operations
-from slackwater.client.recall import replay
+from slackwater.client.recall import replay, set_up
 from slackwater.client.remote import Remote
 from slackwater.client.session.outgoing import UNNUMBERED
 from slackwater.client.waiting import fire_and_forget
@@ -79,7 +79,8 @@ class SettingUp(Operations):
         writes.changes_shared_state()
         arguments = (function, _takes_worker(function) and "dask_worker" not in kwargs, *args)
         if type(function) is not Remote:
-            replay.note_run(self.session, (arguments, kwargs))
+            replay.note_set_up((arguments, kwargs))
+            set_up.note_run(self.session, (arguments, kwargs))
         name = f"{funcname(function)}-{unique_token()}"
         futures: dict[str, Future[Any]] = {}
         for index, address in enumerate(self._addresses(workers)):

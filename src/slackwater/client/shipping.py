@@ -22,6 +22,7 @@ from slackwater.client.session.outgoing import UNNUMBERED
 from slackwater.client.session.state import Session
 from slackwater.client.work import Job
 from slackwater.config.limits import KIB, MAX_FILE_BYTES, MAX_VARIABLES_BYTES
+from slackwater.dask_compat import divisions
 from slackwater.graph import compile_literals
 from slackwater.protocol.clients import UploadFile
 from slackwater.protocol.kits import Kit, Package
@@ -67,6 +68,7 @@ class Shipping(Connection):
         Modules are imported when a task first needs them, whatever `load` is.
         """
         path = Path(filename)
+        divisions.note_new_code()
         is_small = not path.is_dir() and path.stat().st_size <= MAX_FILE_BYTES
         if is_small:
             contents = path.read_bytes()

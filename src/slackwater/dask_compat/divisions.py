@@ -1,4 +1,4 @@
-"""Keeps the divisions that Dask has computed apart for each job's variables and packages.
+"""Keeps the divisions that Dask has computed apart for each job's variables and version of code.
 
 Dask remembers them by the name of an expression, whose data may depend on those too.
 """
@@ -10,6 +10,12 @@ from typing import Any
 from weakref import WeakValueDictionary
 
 kit: ContextVar[bytes] = ContextVar("kit", default=b"")  # of the innermost `job_environment`
+edition = 0  # rises whenever a module is uploaded or reloaded
+
+
+def note_new_code() -> None:
+    global edition
+    edition += 1
 
 
 class _ByKit:
@@ -49,7 +55,8 @@ def install_for_expressions(expr: Any) -> None:
     make = expr.SingletonExpr.__new__
 
     def make_for_kit(kind: Any, /, *args: Any, **kwargs: Any) -> Any:
-        if kit.get() and not isinstance(known := getattr(kind, "_instances", None), _ByKit):
+        is_apart = edition or kit.get()
+        if is_apart and not isinstance(known := getattr(kind, "_instances", None), _ByKit):
             kind._instances = _ByKit(WeakValueDictionary() if known is None else known)
         return make(kind, *args, **kwargs)
 
@@ -57,4 +64,4 @@ def install_for_expressions(expr: Any) -> None:
 
 
 def _named(key: object) -> object:
-    return (kit.get(), key) if kit.get() else key
+    return (edition, kit.get(), key) if edition or kit.get() else key

@@ -17,7 +17,7 @@ from slackwater.observe.text import (
     size_text,
     table_text,
 )
-from slackwater.protocol.recall import HITS
+from slackwater.protocol.recall import HITS, UNCOVERED
 from slackwater.protocol.views import GroupReport, Report, TaskTime
 
 USES = {  # field of SlotTime: label
@@ -70,9 +70,11 @@ def figures(report: Report) -> dict[str, str]:
 
 
 def cache_text(outcomes: dict[str, int]) -> str:
+    unkept = [f"{count:,} {why}" for why, count in outcomes.items() if why.startswith(UNCOVERED)]
+    outcomes = {why: count for why, count in outcomes.items() if not why.startswith(UNCOVERED)}
     misses = [f"{count:,} {why}" for why, count in outcomes.items() if why != HITS and count]
     hits = f"{outcomes.get(HITS, 0):,} of {count_text(sum(outcomes.values()), 'task')} {HITS}"
-    return f"{hits}; the others: {'; '.join(misses)}" if misses else hits
+    return "; ".join([f"{hits}; the others: {'; '.join(misses)}" if misses else hits, *unkept])
 
 
 def slot_shares(report: Report) -> dict[str, float]:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 import struct
 from enum import IntEnum
 from typing import Annotated
@@ -39,6 +40,7 @@ class Finding(IntEnum):
     FAILED = 12
     UNNAMED = 13
     PLAIN_URL = 14
+    UNCOVERED = 15
     # A task of an earlier run again, which was cancelled, or failed through no fault of its own:
     STOPPED = 30
 
@@ -55,7 +57,21 @@ OUTCOMES = {
     Finding.FAILED: "failed or cancelled",
     Finding.UNNAMED: "with a file or value that can't be named",
     Finding.PLAIN_URL: "with a plain URL, which has no version (pass `fsspec.open(url)`)",
+    Finding.UNCOVERED: "that read what they were not given",
 }
+UNCOVERED = "not kept, since a task "  # begins a further outcome, and Done.uncovered ends it
+
+# Where a string of up to 4 KiB may begin in a pickle. Other bytes that match only add caution.
+_TEXT = re.compile(rb"(?=\x8c(.)|X(.[\x00-\x0f])\x00\x00)", re.DOTALL)
+
+
+def strings_in(stream: bytes) -> list[str]:
+    found: dict[str, None] = {}
+    for match in _TEXT.finditer(stream):
+        start = match.start() + (2 if match[1] else 5)
+        text = stream[start : start + int.from_bytes(match[1] or match[2], "little")]
+        found[text.decode(errors="surrogateescape")] = None
+    return list(found)
 
 
 class _Step(Struct, tag=True, forbid_unknown_fields=True):
@@ -64,8 +80,6 @@ class _Step(Struct, tag=True, forbid_unknown_fields=True):
 
 class Survey(_Step):
     """Gives the `Surroundings` of the asker's next tasks."""
-
-    script: Key = 0  # the key of the driver of the script that asks
 
 
 class Earlier(_Step):
@@ -114,8 +128,8 @@ Step = Survey | Earlier | Written | Look | Taken | List | Clear
 
 
 class Surroundings(Struct):
-    common: str  # a digest of the environment, the plugins, and the user's own uploads
-    modules: dict[str, str]  # for each that another user has uploaded, one of all theirs
+    common: str  # a digest of the environment, the plugins, and the uploads in their order
+    of_plugins: list[str]  # the strings in them that may name files or modules
 
 
 class Found(Struct):

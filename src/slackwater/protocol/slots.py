@@ -74,6 +74,9 @@ Equipment = tuple[int, tuple[int, ...]]  # a task's slots, and the numbers of it
 ONE_SLOT: Equipment = 1, ()
 
 
+COVER_MARK = b"C"  # ends a payload that has a `Cover`, and no pickle
+
+
 class Execute(Message):
     key: int
     payload: bytes
@@ -96,6 +99,7 @@ class Execute(Message):
     need: int = 0  # the memory that it is likely to take, or -1 if it may take all there is
     fence: Fence = Fence.NONE  # as in Run
     equipment: Equipment | None = None  # unless it is ONE_SLOT
+    submitted: float = 0.0  # on the monotonic clock
 
 
 class Take(Message):
@@ -239,6 +243,7 @@ class Result(Message):
     sent: bool = False  # as in Done
     cut: Detour | None = None
     wrote: bytes = b""  # as in Done
+    uncovered: str = ""  # as in Done
 
 
 class Raising(Message):

@@ -51,6 +51,7 @@ class Run(Message):
     longest: int = 0  # seconds that a similar task of much scratch has run
     room_elsewhere: int = 0  # the most that any worker could give it, or 0 if it must not move
     took: float = 0.0  # the most seconds that a similar task has, or 0 if too few have ended
+    age: float = 0.0  # seconds since it was submitted
     # Its particulars, which are set only if it has options or has finished before.
     sets_up: bool = False  # it runs in the parent of the task processes, which inherit what it did
     is_personal: bool = False  # if it `sets_up`: only for its user, who is no operator
@@ -147,6 +148,7 @@ class Done(Message):
     paged: Detour | None = None
     cut: Detour | None = None
     wrote: bytes = b""  # the `path_digest` of each file or object that it made, changed or removed
+    uncovered: str = ""  # what it did that its `Cover` lacks, as in "looked at ..."
 
 
 def path_digest(path: bytes) -> bytes:

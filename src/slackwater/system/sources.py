@@ -42,6 +42,11 @@ def files() -> set[str]:
     return set(map(os.fsdecode, writes.page.read.listed())) if writes.page else set()
 
 
+def has_any() -> bool:
+    """Whether it has read a file or an object."""
+    return bool(objects or (writes.page and writes.page.read.size))
+
+
 def _writers() -> Iterator[tuple[str, int]]:
     signatures = objects.copy()
     for path in files():

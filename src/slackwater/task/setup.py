@@ -88,7 +88,7 @@ class SetUp:
         self._worker = current_worker.current = Worker()
         current_worker.folder.path = self.code.local_directory
         self.plugins = Plugins(os.path.abspath(folder), self._worker, link)
-        self._context = Context(Identity())
+        self.context = Context(Identity())
         self._repeated = 0
         self._clash = ""  # between this job's variables and an earlier one's
         self._hidden: list[str] = []  # installed modules, by the uploads that set-up sees
@@ -119,10 +119,11 @@ class SetUp:
             self.plugins.use(context, self.code.reload)
             for repeat in context.repeats[self._repeated :]:
                 self.code.reload()
-                attempt("client.run", partial(_repeat, repeat))
+                with self.plugins.watching(0):  # whose call it was is not known
+                    attempt("client.run", partial(_repeat, repeat))
         self._repeated = max(self._repeated, len(context.repeats))
         for name, value in context.environment.items():
-            if self._context.environment.get(name, False) == value:
+            if self.context.environment.get(name, False) == value:
                 continue
             if value is None:
                 os.environb.pop(name, None)
@@ -131,7 +132,7 @@ class SetUp:
                 os.environb[name] = self._environment_before[name] = value
         if self.plugins.serves_tasks:
             self.variables.apply(kit, kit_path, self.code.own_path)
-        self._context = context
+        self.context = context
         program.keep_class_attributes()
         return self._report()
 
@@ -152,7 +153,7 @@ class SetUp:
 
     def obstacle(self) -> str:
         """Why the next task would lack set-up that it needs, or ""."""
-        context = self._context
+        context = self.context
         is_retry = bool(errors)
         obstacle = context.refusal or self._clash or self.code.obstacle()
         obstacle = obstacle or self.plugins.require(context)
@@ -178,7 +179,7 @@ class SetUp:
         is_fork = self.plugins.serves_tasks and not self.plugins.is_home
         if self._shares_connections and is_fork and _CLOSED.search(failure.text):
             advice = _RECONNECT
-        elif self._context.repeated and _GONE.search(failure.text):
+        elif self.context.repeated and _GONE.search(failure.text):
             advice = self.plugins.advice_on_missing()
         if advice and failure.cause is Cause.RAISED and failure.exception:
             cause = unpack_exception(failure.exception, failure.text)
@@ -221,7 +222,7 @@ class SetUp:
                 "they find it closed"
             )
         changed = dict(os.environb.items() ^ self._environment_before.items())
-        preloads = tuple(p for p in self._context.plugins if not p.endswith(PLUGIN_SUFFIX))
+        preloads = tuple(p for p in self.context.plugins if not p.endswith(PLUGIN_SUFFIX))
         report = Prepared(
             {name: os.environb.get(name) for name in changed},
             bool(call and _has_called),

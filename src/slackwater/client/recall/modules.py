@@ -5,83 +5,114 @@ from __future__ import annotations
 import os
 import re
 import sys
-from collections.abc import Mapping
 from contextlib import suppress
-from pathlib import Path
+from itertools import islice
 
 from xxhash import xxh3_64_intdigest
 
+from slackwater.system.versions import CODE, code_in, digest_of, is_installed, package_digest
+
 _WORD = re.compile(rb"[A-Za-z_]\w*")
-_CODE = ".py", ".so", ".pyd"
+MOST_SEARCHED = 1_000  # names in a folder, for a sign that it has code
+
+_records: dict[str, tuple[int, int]] = {}  # each installed package's time and digest, by its file
 
 
-def digest_of(*parts: object) -> int:
-    """In 63 bits, of values whose `repr` is all that there is to them."""
-    return xxh3_64_intdigest(ascii(parts).encode()) >> 1
+def _contents_of(package: str) -> int:
+    """One version may be installed again with other files. RECORD has a hash of each.
+
+    Scripts and bytecode name their environment's folder, and the package's notes its source.
+    """
+    with suppress(OSError):
+        changed = os.stat(path := os.path.join(package, "RECORD")).st_ctime_ns
+        if _records.get(path, (0, 0))[0] != changed:
+            with open(path, "rb") as file:
+                lines = [e for e in file if not (e.startswith(b"..") or b".dist-info/" in e)]
+            hashed = sorted(each.strip() for each in lines if b".pyc," not in each)
+            _records[path] = changed, xxh3_64_intdigest(b"".join(hashed))
+        return _records[path][1]
+    return 0
 
 
-def _is_installed(folder: str) -> bool:
-    if "site-packages" in folder or "dist-packages" in folder:
+def _has_code(place: str) -> bool:
+    """A folder needs no `__init__.py` to be imported."""
+    if place.endswith(CODE) or os.path.exists(os.path.join(place, "__init__.py")):
         return True
-    return (folder + os.sep).startswith(os.path.dirname(os.__file__) + os.sep)
+    with suppress(OSError), os.scandir(place) as entries:
+        return any(each.name.endswith(CODE) for each in islice(entries, MOST_SEARCHED))
+    return False
 
 
 class Modules:
     """As they are now. A module counts as used if a task, or a module that it uses, has its name
-    anywhere. That errs only towards running a task again."""
+    anywhere. A task that imports any other is not kept."""
 
-    def __init__(self, uploaded: Mapping[str, str]) -> None:
-        """`uploaded` has digests for those that are only on the cluster."""
-        self._uploaded = uploaded
-        self._places: dict[str, list[Path]] = {}
+    def __init__(self, looks: bool = True) -> None:
+        self._places: dict[str, list[str]] = {}
+        self._used: dict[str, dict[str, list[int]]] = {}
         self._digests: dict[str, int] = {}
-        self._sources: dict[str, tuple[int, set[str]]] = {}
-        packages, self.here = set[str](), set[str]()  # the second is the current folder's names
+        self._sources: dict[str, tuple[list[int], set[str]]] = {}
+        self._installed: list[str] = []  # the folders that describe packages
+        self.here = set[str]()  # the current folder's names
+        if looks:
+            self._look()
+        self.names = set(self._places)
+
+    @property
+    def packages(self) -> int:
+        found = {(os.path.basename(each), _contents_of(each)) for each in self._installed}
+        return digest_of(sys.version_info[:2], sorted(found))
+
+    def _look(self) -> None:
         with suppress(OSError):
             self.here.update(os.listdir())
         for folder in map(os.path.abspath, sys.path):
             with suppress(OSError):
-                names = os.listdir(folder)
-                packages.update(
-                    each for each in names if each.endswith((".dist-info", ".egg-info"))
-                )
-                for name in () if _is_installed(folder) else names:
-                    self._add(name.partition(".")[0], Path(folder, name), is_imported=False)
+                has_own = not is_installed(folder)
+                for name in os.listdir(folder):
+                    if name.endswith((".dist-info", ".egg-info")):
+                        self._installed.append(os.path.join(folder, name))
+                    elif has_own and _has_code(place := os.path.join(folder, name)):
+                        self._add(name.partition(".")[0], place)
         for name, module in list(sys.modules.items()):
             if "." not in name and name not in ("__main__", "__mp_main__"):
                 known = getattr(module, "__dict__", {})
                 for place in known.get("__path__") or [known.get("__file__")]:
-                    if isinstance(place, str) and not _is_installed(place):
-                        self._add(name, Path(place), is_imported=True)
+                    if isinstance(place, str) and not is_installed(place):
+                        self._add(name, os.path.abspath(place))
         self._places.pop("slackwater", None)
-        self.names = self._places.keys() | uploaded.keys()
-        self.packages = digest_of(sys.version_info[:2], sorted(packages))
 
-    def _add(self, name: str, place: Path, is_imported: bool) -> None:
-        if not name.isidentifier() or place in self._places.get(name, ()):
-            return
-        if is_imported or place.suffix in _CODE or os.path.exists(place / "__init__.py"):
+    def _add(self, name: str, place: str) -> None:
+        if name.isidentifier() and place not in self._places.get(name, ()):
             self._places.setdefault(name, []).append(place)
 
-    def digest(self, name: str) -> int:
-        if name not in self._digests:
+    def used_by(self, name: str) -> dict[str, list[int]]:
+        """It and the modules that it uses, as in `Cover.modules`."""
+        if name not in self._used:
             used, stack = {name}, [name]
             while stack:
                 stack += (new := self._source(stack.pop())[1] - used)
                 used |= new
-            self._digests[name] = digest_of(*(self._source(each)[0] for each in sorted(used)))
+            self._used[name] = {each: self._source(each)[0] for each in sorted(used)}
+        return self._used[name]
+
+    def digest(self, name: str) -> int:
+        if name not in self._digests:
+            self._digests[name] = digest_of(self.used_by(name))
         return self._digests[name]
 
-    def _source(self, name: str) -> tuple[int, set[str]]:
-        """The digest of its own files, and the modules that those name."""
+    def _source(self, name: str) -> tuple[list[int], set[str]]:
+        """The digest of each of its places, and the modules that those name."""
         if name not in self._sources:
             digests, words = [], set[bytes]()
             for place in self._places.get(name, ()):
-                for file in sorted(place.rglob("*")) if place.is_dir() else [place]:
-                    with suppress(OSError):
-                        source = file.read_bytes() if file.suffix in _CODE else b""
-                        digests += [xxh3_64_intdigest(source)] if source else []
-                        words.update(_WORD.findall(source) if file.suffix == ".py" else ())
-            named = self.names.intersection(each.decode() for each in words)
-            self._sources[name] = digest_of(name, self._uploaded.get(name), digests), named
+                files = {}
+                for path, source in code_in(place):
+                    files[path] = xxh3_64_intdigest(source)
+                    words.update(_WORD.findall(source) if path.endswith(".py") else ())
+                digests.append(package_digest(place, files))
+            self._sources[name] = digests, self.names.intersection(e.decode() for e in words)
         return self._sources[name]
+
+
+NO_MODULES = Modules(looks=False)

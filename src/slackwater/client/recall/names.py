@@ -10,14 +10,16 @@ import secrets
 import zlib
 from collections import Counter
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 from xxhash import xxh3_128_digest
 
 from slackwater import program
-from slackwater.client.recall.files import Files, PlainURL, Unknown
+from slackwater.client.recall.files import Files, PlainURL, Stamp, Unknown
 from slackwater.client.recall.modules import Modules
 from slackwater.client.recall.values import Seen, look_at, without_tokens
+from slackwater.config.limits import MIB
 from slackwater.graph import Batch
 from slackwater.graph.nodes import ATOMS, FEW_ITEMS, is_plain
 from slackwater.program import (
@@ -32,10 +34,26 @@ from slackwater.program import (
     UNPACKED,
 )
 from slackwater.protocol.clients import TaskSpec
+from slackwater.protocol.covers import Cover
 from slackwater.protocol.recall import NAME
 from slackwater.serialization import deserialize, serialize
+from slackwater.system.versions import digest_of
 
+MOST_PASSED_ON = 64  # entries of a cover
+MOST_COVER_BYTES = 16 * MIB  # in a batch
 _DICT = CACHED, serialize(dict).tobytes()
+
+
+def stamp_set_up(files: Files, set_up: Sequence[Seen]) -> Stamp:
+    """What has no version is left uncovered, which matters only if it is read."""
+    stamps, cover = [], Cover()
+    for each in set_up:
+        cover.modules |= each.modules
+        with suppress(Unknown):
+            stamps.append(files.stamp([each]))
+    for stamp in stamps:
+        cover.add(stamp.cover)
+    return Stamp(digest_of([each.digest for each in stamps]), cover)
 
 
 class Name(NamedTuple):
@@ -43,8 +61,8 @@ class Name(NamedTuple):
     files: int
     code: int
     is_lasting: bool  # another process could give the same
-    parts: Sequence[Seen] = ()  # its own that matter
     has_url: bool = False  # a plain one, as has a task before it, so it is not lasting
+    cover: Cover = Cover()  # as much of its own as the tasks that take it are given
 
     def packed(self) -> bytes:
         return NAME.pack(self.form, self.files, self.code)
@@ -53,10 +71,17 @@ class Name(NamedTuple):
 class Namer:
     """For one submission. It is shown each value as that is pickled, and then each batch."""
 
-    def __init__(self, modules: Modules, files: Files, surroundings: int) -> None:
+    def __init__(
+        self, modules: Modules, files: Files | None, surroundings: int, set_up: Sequence[Seen] = ()
+    ) -> None:
+        """With `files`, names have their versions, and each payload is given its `Cover`."""
         self.names: dict[int, Name] = {}  # by the key of each result
         self.literals: dict[int, Seen] = {}
-        self._modules, self._files, self._surroundings = modules, files, surroundings
+        self._modules, self._files = modules, files
+        self._of_set_up = stamp_set_up(files, set_up) if files else Stamp(0, Cover())
+        self._surroundings = digest_of(surroundings, [each.code for each in set_up])
+        self._submission = secrets.randbits(63)
+        self._room = 0  # for the covers of the batch at hand
         self._pickles: dict[bytes, Seen] = {}
         self._by_digest: dict[bytes, Seen] = {}  # the literals
         self._forms = Counter[bytes]()
@@ -71,7 +96,7 @@ class Namer:
             self._pickles[sent_as] = look_at(value, self._modules)
 
     def name_all(self, batch: Batch) -> None:
-        uploads = dict(batch.uploads)
+        uploads, self._room = dict(batch.uploads), MOST_COVER_BYTES
         for task in batch.tasks:
             if task.literal is not None and task.key not in self.literals:  # it is an expression
                 data = uploads[task.key].tobytes() if task.key in uploads else task.payload
@@ -79,17 +104,20 @@ class Namer:
             name = self.names[task.key] = self._name(task)
             for at, section in enumerate(task.sections[1:], 1):
                 self.names[task.key + at] = name._replace(form=_form((name.form, section)))
+        if self._files:
+            self._files.settle()
 
     def _name(self, task: TaskSpec) -> Name:
         self._parts, self._strings = [], []
-        forms, files, code, is_lasting = [], [], [self._surroundings], True
-        has_url = False
+        forms, files, code = [], [self._of_set_up.digest], [self._surroundings]
+        inputs, is_lasting, has_url = [], True, False
         for key in [task.key] if task.literal else task.deps:
             if seen := self.literals.get(key):
                 forms.append(seen.digest)
                 self._by_digest[seen.digest] = seen
             elif name := self.names.get(key):
                 forms.append(name.form)
+                inputs.append(name)
                 files.append(name.files)
                 code.append(name.code)
                 is_lasting &= name.is_lasting
@@ -105,19 +133,46 @@ class Namer:
             places = its.workers, its.allow_other_workers, its.resources, its.gang
             calls = calls, places, its.once, its.repeatable, its.cache
         parts, form = self._end_parts(), _form(calls)
-        try:
-            files.append(self._files.stamp(parts) if parts else 0)
-            is_lasting &= not any(each.is_nameless for each in parts)
-        except Unknown as error:
-            is_lasting, has_url = False, has_url or type(error) is PlainURL
+        if any(each.is_nameless for each in parts):
+            form, is_lasting = secrets.token_bytes(len(form)), False
+        cover = Cover()
+        if self._files and not (its and its.writes):  # nothing from a writer on is cached
+            try:
+                digest, cover = self._covered(task, parts, inputs)
+                files.append(digest)
+            except Unknown as error:
+                files.append(secrets.randbits(63))
+                is_lasting, has_url = False, has_url or type(error) is PlainURL
         code += (each.code for each in parts if each.code)
-        if not is_lasting:
-            form = secrets.token_bytes(len(form))
         self._forms[form] += 1
         if (count := self._forms[form]) > 1:  # two equal calls may each draw their own numbers
             form = _form((form, count))
-        digests = hash(tuple(sorted(files))), hash(tuple(sorted(code)))
-        return Name(form, *digests, is_lasting, parts, has_url)
+        return Name(form, hash(tuple(files)), hash(tuple(code)), is_lasting, has_url, cover)
+
+    def _covered(self, task: TaskSpec, parts: list[Seen], inputs: list[Name]) -> Stamp:
+        """Adds its cover to its payload. An input may be a path that an earlier task was given."""
+        assert self._files is not None
+        digest, own = self._files.stamp(parts)
+        cover = Cover()
+        for each in inputs:
+            cover.modules |= each.cover.modules
+            if len(cover) < MOST_PASSED_ON:
+                cover.add(each.cover)
+        cover.add(own)
+        for seen in parts:
+            cover.modules |= seen.modules
+        if not (task.literal or task.sections):
+            functions = digest_of([each.functions for each in parts if each.functions])
+            whole = Cover(functions=functions, submission=self._submission)
+            whole.add(self._of_set_up.cover)
+            whole.add(cover)
+            if len(packed := whole.packed()) > self._room and len(whole) > MOST_PASSED_ON:
+                raise Unknown
+            self._room -= len(packed)
+            task.payload += packed
+        return Stamp(
+            digest, cover if len(cover) <= MOST_PASSED_ON else Cover(modules=cover.modules)
+        )
 
     def _meet(self, seen: Seen) -> bytes:
         if seen.matters:

@@ -9,8 +9,8 @@ from typing import NamedTuple
 import msgspec
 from xxhash import xxh3_64
 
-from slackwater.client.recall.modules import digest_of
 from slackwater.system.changes import APPENDED, NEW, WRITTEN
+from slackwater.system.versions import digest_of
 
 BLOCK_BYTES = 1 << 20
 

@@ -10,13 +10,12 @@ from collections import Counter
 from functools import partial
 from importlib import import_module
 from typing import Any
-from weakref import WeakKeyDictionary
 
 import msgspec
 from xxhash import xxh3_128_hexdigest
 
 from slackwater.client.recall import overwriting
-from slackwater.client.recall.modules import Modules, digest_of
+from slackwater.client.recall.modules import Modules
 from slackwater.client.recall.notes import Notes, OwnFiles
 from slackwater.client.recall.resuming import Resuming
 from slackwater.client.recall.values import look_at
@@ -29,6 +28,7 @@ from slackwater.protocol.tasks import SHARED
 from slackwater.system.changes import REMOVED, SUBMITTED, tell_driver
 from slackwater.system.imports import after_import
 from slackwater.system.portable import after_fork
+from slackwater.system.versions import digest_of
 
 _PICKLE_HEAD = 11  # bytes, which have its length
 
@@ -128,7 +128,6 @@ def _begin() -> Replay | None:
 
 
 current = _begin()
-runs = WeakKeyDictionary[Session, int]()  # a digest of each one's calls of `client.run`
 
 
 def records(session: Session, steps: int) -> bool:
@@ -151,16 +150,8 @@ def note_set_up(value: Any) -> None:
             current.set_up = digest_of(current.set_up, digest)
 
 
-def note_run(session: Session, call: Any) -> None:
-    """The same for `client.run`, which the scheduler does not remember for the cache either."""
-    if current is not None:
-        return note_set_up(call)
-    runs[session] = digest_of(runs.get(session), _digest(call))
-    return None
-
-
 def _digest(value: Any) -> int:
-    seen = look_at(value, Modules({}))
+    seen = look_at(value, Modules())
     return digest_of(os.urandom(8) if seen.is_nameless else seen.digest, seen.code)
 
 

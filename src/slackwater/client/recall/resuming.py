@@ -10,10 +10,10 @@ import itertools
 from array import array
 from collections import Counter
 
-from slackwater.client.recall.modules import digest_of
 from slackwater.client.recall.notes import Change, merged
 from slackwater.protocol.recall import FORM_BYTES, Past
 from slackwater.system.changes import CAUGHT_UP, GIVE_UP, START_OVER, tell_driver
+from slackwater.system.versions import digest_of
 
 
 class Resuming:

@@ -3,13 +3,11 @@
 from __future__ import annotations
 
 import itertools
-import time
 from collections import Counter
 from collections.abc import Collection, Hashable, Iterable, Iterator
 from contextlib import nullcontext, suppress
 from functools import partial
 from typing import Any
-from weakref import WeakKeyDictionary
 
 import msgspec
 from msgspec.structs import replace
@@ -17,10 +15,11 @@ from msgspec.structs import replace
 from slackwater.client.errors import ClusterError
 from slackwater.client.recall import overwriting, replay
 from slackwater.client.recall.files import Files
-from slackwater.client.recall.modules import Modules, digest_of
+from slackwater.client.recall.modules import NO_MODULES, Modules
 from slackwater.client.recall.names import Namer
 from slackwater.client.recall.replay import Replay
 from slackwater.client.recall.resuming import Resuming
+from slackwater.client.recall.set_up import set_up_of
 from slackwater.client.session.holds import Lease
 from slackwater.client.session.outgoing import UNNUMBERED, pieces
 from slackwater.client.session.state import Session
@@ -34,21 +33,19 @@ from slackwater.protocol.recall import FOUND, NAMED, OUTCOMES, Finding
 from slackwater.serialization import class_data
 from slackwater.serialization.class_news import Bulletin
 from slackwater.system.collector import collector_paused
+from slackwater.system.versions import digest_of
 
-SURVEY_SECONDS = 5.0  # for which a script goes by one look at its modules and others' uploads
 _FREED = Finding.FREED, Finding.FETCHED
 
 _numbers = itertools.count(1)
-_surveys = WeakKeyDictionary[Session, tuple[float, str, Modules]]()
 
 
-def _survey(session: Session, script: int, is_cached: bool) -> tuple[str, Modules]:
-    known = _surveys.get(session)
-    if known is None or is_cached or time.monotonic() > known[0] + SURVEY_SECONDS:
-        answer = session.ask("recall", {"step": steps.Survey(script)})
-        found = msgspec.convert(answer, steps.Surroundings)
-        known = _surveys[session] = time.monotonic(), found.common, Modules(found.modules)
-    return known[1:]
+def _namer_for_cache(session: Session, own: object) -> Namer:
+    """`own` is what the client gives its tasks apart from their payloads."""
+    answer = session.ask("recall", {"step": steps.Survey()})
+    found, modules = msgspec.convert(answer, steps.Surroundings), Modules()
+    runs, set_up = set_up_of(session, found.of_plugins, modules)
+    return Namer(modules, Files(), digest_of(found.common, modules.packages, own, runs), set_up)
 
 
 class Submission:
@@ -63,13 +60,11 @@ class Submission:
         self._bulletin = Bulletin()
         run = self._replay
         self._script = run.script if run else 0
-        common, modules = _survey(session, self._script, is_cached)
-        set_up = run.set_up if run else replay.runs.get(session, 0)
+        set_up = run.set_up if run else 0
         shipped = read_kit(kit)
         packages = [(each.name, each.digest) for each in shipped.packages]
-        around = digest_of(common, modules.packages, shipped.variables, packages, set_up)
-        self.namer = Namer(modules, Files(None, is_cached), around)
         own = shipped.variables, packages, set_up  # all that a script's runs must agree on
+        self.namer = _namer_for_cache(session, own) if is_cached else Namer(NO_MODULES, None, 0)
         self._own = [digest_of(*own)] if any(own) else []
         self._resuming: Resuming | None = None
 

@@ -6,7 +6,7 @@ import os
 import pickle
 import re
 from bisect import bisect_left
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import accumulate
 from pathlib import PurePath
@@ -20,6 +20,7 @@ from slackwater.client.recall.modules import Modules
 from slackwater.dask_compat.writing import jobs
 from slackwater.graph import Handle
 from slackwater.graph.nodes import ATOMS
+from slackwater.protocol.recall import strings_in
 from slackwater.serialization import contents, serialize
 from slackwater.serialization.canonical import names_of
 from slackwater.serialization.values import buffer_spans
@@ -34,11 +35,7 @@ _COLUMNS = {
 }
 SHORTEST_KEY = 32  # that may have a token
 _NOTES = re.compile(rb"(?<=/\.slackwater-)[0-9a-f]{16}")  # the folder of a write's notes
-# Where a string of up to 4 KiB may begin in a pickle. Other bytes that match only add caution.
-_TEXT = re.compile(rb"(?=\x8c(.)|X(.[\x00-\x0f])\x00\x00)", re.DOTALL)
 _MAY_BE_PATH = re.compile(r"(?=[^/.]*[/.])(?=\W*\w)[^\0\n]+\Z")
-_READER = "piece"  # a key in each part that Dask's Parquet reader is given
-_LISTED = "listed"  # and another, if the part has its file's size and ETag
 
 
 @dataclass(slots=True, eq=False)
@@ -46,49 +43,46 @@ class Seen:
     """What there is to know of a value, or of several."""
 
     digest: bytes = b""
-    code: int = 0  # a digest of the user's modules that it names
+    code: int = 0  # a digest of the user's modules that it names,
+    modules: dict[str, list[int]] = field(default_factory=dict)  # and those, as in `Cover`
     paths: list[str] = field(default_factory=list)  # strings that may be those of files
     addresses: list[str] = field(default_factory=list)  # the URLs in its columns
-    beside: list[str] = field(default_factory=list)  # those paths that may be a reader's own
-    reads: list[str] = field(default_factory=list)  # that one of Dask's readers opens
-    trees: list[tuple[Any, str]] = field(default_factory=list)  # whole folders, with their systems
-    writes: list[str] = field(default_factory=list)  # the files or folders of Dask's writers
-    systems: dict[int, Any] = field(default_factory=dict)  # fsspec's, that it reads through, by id
-    listed: list[tuple[str, Any]] = field(default_factory=list)  # on S3, with sizes and ETags
-    is_listed: bool = False
-    has_own_system: bool = False  # one of those is not a reader's
+    # Files and whole folders that are certain to be read, each with its file system if it has one.
+    reads: list[tuple[Any, str]] = field(default_factory=list)
+    trees: list[tuple[Any, str]] = field(default_factory=list)
+    reader: Any = None  # the file system of Dask's Parquet reader, whose parts come without it
+    systems: dict[int, Any] = field(default_factory=dict)  # any others of fsspec's, by id
+    functions: list[bytes] = field(default_factory=list)  # the digests of those in a subgraph
     is_opaque: bool = False  # it has a file system of Arrow's own, which gives no ETags
     is_nameless: bool = False
     inputs: list[int] = field(default_factory=list)  # of a subgraph, in the order of their use
-    stamp: int | None = None  # of its local files, for `Files`
 
     @property
     def matters(self) -> bool:
         """Beyond its digest."""
-        has_files = self.paths or self.reads or self.trees or self.writes or self.systems
-        has_objects = self.addresses or self.is_listed or self.is_opaque
-        return bool(has_files or has_objects or self.code or self.is_nameless)
+        has_files = self.paths or self.addresses or self.reads or self.trees
+        has_systems = self.reader or self.systems or self.is_opaque
+        return bool(has_files or has_systems or self.code or self.functions or self.is_nameless)
 
     def add(self, other: Seen) -> None:
         self.code = hash((self.code, other.code)) if other.code else self.code
+        self.modules |= other.modules
         self.paths += other.paths
         self.addresses += other.addresses
-        self.beside += other.beside
         self.reads += other.reads
         self.trees += other.trees
-        self.writes += other.writes
+        self.reader = self.reader or other.reader
         self.systems |= other.systems
-        self.listed += other.listed
-        self.is_listed |= other.is_listed
-        self.has_own_system |= other.has_own_system
+        self.functions += other.functions
         self.is_opaque |= other.is_opaque
         self.is_nameless |= other.is_nameless
 
     def add_strings(self, strings: Iterable[str], modules: Modules, are_data: bool = True) -> None:
         """Unless they `are_data`, some are the names of attributes and variables."""
         for each in strings:
-            if each.partition(".")[0] in modules.names:
-                self.code = hash((self.code, modules.digest(each.partition(".")[0])))
+            if (name := each.partition(".")[0]) in modules.names:
+                self.code = hash((self.code, modules.digest(name)))
+                self.modules |= modules.used_by(name)
             if _MAY_BE_PATH.match(each) or (are_data and each in modules.here):
                 self.paths.append(os.path.expanduser(each) if each[0] == "~" else each)
 
@@ -112,23 +106,21 @@ def look_at(value: Any, modules: Modules) -> Seen:
         seen = reducer.seen
         seen.digest = digest
     seen.add_strings(strings, modules, are_data=seen is not reducer.seen)
-    if _READER in strings:
-        seen.reads += (each for each in seen.paths if "/" in each)
-        seen.is_listed = _LISTED in strings
-        for part in (value if type(value) is list else [value]) if seen.is_listed else ():
-            pieces = (
-                e
-                for e in (part if type(part) is list else [part])
-                if type(e) is dict and _LISTED in e
-            )
-            seen.listed += ((each[_READER][0], each[_LISTED][:2]) for each in pieces)
-    if seen.reads or seen.writes:
-        seen.paths = [each for each in seen.paths if each not in (*seen.reads, *seen.writes)]
-    if seen.writes:
-        seen.systems = {}
-    if _READER in strings or seen.trees or reducer.has_reader:
-        seen.beside, seen.is_opaque, seen.has_own_system = seen.paths, False, False
+    seen.reads += ((None, path) for path in _files_of_part(value))
+    if known := {path for _, path in (*seen.reads, *seen.trees)} | reducer.written:
+        seen.paths = [each for each in seen.paths if each not in known]
+    if callable(value):
+        seen.functions.append(seen.digest)
     return seen
+
+
+def _files_of_part(value: Any, depth: int = 2) -> Iterator[str]:
+    """Dask gives its Parquet reader plain dicts. They are looked up through its file system."""
+    if type(value) is list and depth:
+        for each in value if value and type(value[0]) in (list, dict) else ():
+            yield from _files_of_part(each, depth - 1)
+    elif type(value) is dict and type(piece := value.get("piece")) is tuple:
+        yield from (each for each in piece[:1] if type(each) is str and "://" not in each)
 
 
 def _strings_if_plain(value: Any) -> list[str] | None:
@@ -144,20 +136,13 @@ def _strings_if_plain(value: Any) -> list[str] | None:
     return strings
 
 
-def strings_in(stream: bytes) -> list[str]:
-    found: dict[str, None] = {}
-    for match in _TEXT.finditer(stream):
-        start = match.start() + (2 if match[1] else 5)
-        text = stream[start : start + int.from_bytes(match[1] or match[2], "little")]
-        found[text.decode(errors="surrogateescape")] = None
-    return list(found)
-
-
 class _Reducer:
     """What it writes is never loaded."""
 
-    def __init__(self) -> None:
-        self.seen, self.has_reader = Seen(), False
+    def __init__(self, opened: Any = None) -> None:
+        """`opened` is a value that is to be pickled as it is."""
+        self.seen, self.written, self._opened = Seen(), set[str](), opened
+        self.names: list[str] = []  # more strings, which may be those of modules
         self._kinds: dict[type, set[tuple[str, str]]] = {}
         self._keys: dict[str, None] = {}  # the names in those of the Dask tasks that it holds
 
@@ -178,10 +163,12 @@ class _Reducer:
                 start = pickle.SHORT_BINUNICODE + bytes([len(text)])
                 stream = stream.replace(start + text, start + str(number).encode())
         digest.update(without_tokens(stream))
-        return digest.digest(), strings
+        return digest.digest(), strings + self.names
 
     def reduce(self, value: Any) -> Any:
         kind, seen = type(value), self.seen
+        if value is self._opened:
+            return NotImplemented
         if kind is FunctionType:
             return NotImplemented if contents.has_name(value) else (tuple, (), _parts_of(value))
         if isinstance(value, Handle):
@@ -192,27 +179,24 @@ class _Reducer:
             seen.paths.append(os.path.expanduser(value))
         names = self._kinds.get(kind) or self._kinds.setdefault(kind, names_of(kind))
         if ("fsspec", "AbstractFileSystem") in names:
-            seen.systems[id(value)], seen.has_own_system = value, True
+            seen.systems[id(value)] = value
         elif ("fsspec", "OpenFile") in names:
-            (seen.reads if "r" in value.mode else seen.writes).append(value.path)
-            if hasattr(value, _LISTED):
-                seen.is_listed = True
-                seen.listed.append((value.path, value.listed))
+            if "r" in value.mode:
+                seen.reads.append((value.fs, value.path))
+            else:
+                self.written.add(value.path)
             if type(value).__module__.startswith(("fsspec", "slackwater")):
-                # Its system is left out, so that it is met again if the task has it by itself too.
-                make, (system, *rest) = value.__reduce__()
-                if not hasattr(system, "fs"):  # nor is that a layer over another
-                    seen.systems[id(system)] = system
-                    return make, (serialize(system).tobytes(), *rest)
+                return self._without_its_system(value)
         elif ("dask", "FragmentWrapper") in names:
             from fsspec.implementations.arrow import ArrowFSWrapper
 
-            self.has_reader = True
-            seen.reads.append(value.fragment.path)
-            system = ArrowFSWrapper(value.fragment.filesystem)
-            seen.systems[id(system)] = system
+            system = value.fragment.filesystem
+            is_local = system.type_name == "local"
+            seen.reads.append((None if is_local else ArrowFSWrapper(system), value.fragment.path))
+            return self._without_its_system(value)
         elif ("dask", "ParquetFunctionWrapper") in names:
-            self.has_reader = True
+            seen.reader = value.fs
+            return self._without_its_system(value)
         elif ("pyarrow", "FileSystem") in names:  # a PyFileSystem has one of fsspec's
             seen.is_opaque |= kind.__name__ not in ("LocalFileSystem", "PyFileSystem")
         elif not _COLUMNS.isdisjoint(names):
@@ -222,11 +206,19 @@ class _Reducer:
             seen.is_nameless |= len(paths) > MOST_IN_COLUMN
         elif ("zarr", "Array") in names:
             self._note_array(value)
+            return self._without_its_system(value)
         elif ("dask", "ToParquetFunctionWrapper") in names:
-            seen.writes.append(value.path)
+            self.written.add(value.path)
             # Whether its folder was there as it was planned only spares it a look.
             return kind, (), vars(value) | {"replaces_files": None}
         return NotImplemented
+
+    def _without_its_system(self, value: Any) -> Any:
+        """Its files are known, so its file system and its folder say nothing of other paths."""
+        inner = _Reducer(value)
+        digest, strings = inner.digest(value)
+        self.names += (each for each in strings if "/" not in each)
+        return tuple, (), digest.hex()
 
     def _reduce_node(self, node: Any) -> Any:
         """Its key, which has a token of the whole collection, only links it to the others."""

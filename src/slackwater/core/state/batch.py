@@ -15,6 +15,7 @@ class Batch:
     key: int
     live: int = 0
     files: int = 0  # the version of the uploaded files that its tasks run with
+    at: float = 0.0  # when its client began on the call that it is part of
     user: User = field(default_factory=lambda: User(""))
     kept: int = 0  # bytes of its tasks' results in the journal
     failures: int = 0  # and of their failures

@@ -339,6 +339,7 @@ class Job:
     slowed_by: dict[str, str] = field(default_factory=dict)  # machines, with what was slow there
     recalled: dict[str, int] = field(default_factory=dict)  # as in Submit
     targets: Sequence[str] = ()  # likewise
+    joined_at: int = 0  # the latest run's number, when the cache last gave out its unfinished work
     groups: dict[str, Group] = field(default_factory=dict)
     parked: dict[object, dict[int, None]] = field(default_factory=dict)  # see `core.state.notes`
     awaiting_user: list[int] = field(default_factory=list)  # keys: see `Restored`

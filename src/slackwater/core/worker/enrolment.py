@@ -124,7 +124,13 @@ class Enrolment:
             reports=[
                 e
                 for e in reports.finished
-                if e.had_effect or e.left_files or e.wrote or e.data or e.progress or e.is_unique
+                if e.had_effect
+                or e.left_files
+                or e.wrote
+                or e.data
+                or e.progress
+                or e.is_unique
+                or e.uncovered
             ],
             runs=[task.run.number for task in running.values()],
             begun=list(self._tasks.endings.begun),

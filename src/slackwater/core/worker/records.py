@@ -39,6 +39,7 @@ class Task(Struct, gc=False, eq=False):
     copies_inputs: bool  # it, or a similar task, kept an input after it had ended
     is_crowded: bool  # even modest inputs must be mapped, given one slot's share of memory
     description: int = 0  # the worker's heap that a bulky Run takes
+    submitted: float = 0.0  # on this worker's clock
     awaited: list[Input] = []  # inputs on their way into memory
     losses_when_staged: int = -1  # Store.losses, once every input is in memory or on its way
     lost_inputs: bool = False  # inputs that were brought in for it have been pushed out again
@@ -146,7 +147,7 @@ class Task(Struct, gc=False, eq=False):
         offset, size = (0, 0) if output is None else (output.offset, output.size)
         order = Execute(run.key, run.payload, inputs, 0, offset, size, None, suit)
         order.logs, order.repeatable, order.fence = run.logs, run.repeatable, run.fence
-        order.repeats, order.progress = run.repeats, run.progress
+        order.repeats, order.progress, order.submitted = run.repeats, run.progress, self.submitted
         order.group, order.rings = run.group, run.urgent or run.depth > 0
         if run.devices or run.slots > 1:
             order.equipment = run.slots, run.devices

@@ -186,6 +186,7 @@ class Tasks:
         need = run.scratch + (0 if stepwise and not has_large_sections else size)
         copies = run.writes_inputs and size <= usable // 3
         task = Task(run, stored, stepwise, run.scratch, copies, False, description)
+        task.submitted = self._store.now - run.age
         if stored:
             task.is_crowded = task.cold_bytes > usable // (8 * self._slots.count)
         self.assigned[run.key] = task
@@ -328,6 +329,7 @@ class Tasks:
             paged=paged,
             cut=result.cut,
             wrote=result.wrote,
+            uncovered=result.uncovered,
         )
         self.reports.add_finish(done)
         self._outbox.append(done)

@@ -88,6 +88,9 @@ class _Applied:
 
 class Plugins:
     def __init__(self, folder: str, worker: Worker, link: int) -> None:
+        self.watching: Callable[[str | int], Any] = (
+            contextlib.nullcontext
+        )  # notes what set-up reads
         self.own_connections = {link, *descriptors.connections()}  # with any pipes to logs
         self.opened: set[int] = set()  # connections
         self.shares_connections = False  # some are of a set-up that is not repeated
@@ -264,7 +267,9 @@ class Plugins:
         applied.patched = earlier.patched if earlier else applied.patched
         with scopes.replacing(earlier.handlers if earlier else []):
             handlers = scopes.log_handlers()
-            with scopes.watching() as remains:
+            is_preload = not source.endswith(PLUGIN_SUFFIX)  # which is part of the worker
+            reading = contextlib.nullcontext() if is_preload else self.watching(source)
+            with reading, scopes.watching() as remains:
                 error = attempt(name, lambda: self._set_up(applied, earlier, context))
             added = [each for each in scopes.log_handlers() if each not in handlers]
         applied.handlers = added + (earlier.handlers if earlier else [])

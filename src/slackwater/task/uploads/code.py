@@ -14,6 +14,7 @@ from slackwater import program
 from slackwater.protocol.kits import KIT_FILE, Kit, read_kit
 from slackwater.protocol.slots import INSTALLED, Context
 from slackwater.task.process import s3_models
+from slackwater.task.uploads.on_disk import OnDisk
 from slackwater.task.uploads.reads import Reads
 from slackwater.task.uploads.reloads import Reloads
 
@@ -48,6 +49,7 @@ class Code:
         self._roots: set[str] = set()  # those that have modules inside: archives and plain folders
         self._of_set_up: set[str] = set()  # the uploaded modules that no task here has imported
         self._reloads, self._reads = Reloads(), Reads()
+        self.on_disk = OnDisk(self._folder)
         self.own_path: list[str] = []  # what comes before the installed modules
         self._path: list[str] = []
         self._unlinked = ""  # why one of the user's own files is missing
@@ -135,6 +137,11 @@ class Code:
         self.use(files, afresh=afresh)
         return sorted(hiding)
 
+    @property
+    def has_imported(self) -> bool:
+        """Whether this process has any of the user's own modules."""
+        return bool(self.on_disk.loads or (self._sources and self._imported()))
+
     def has(self, module: str) -> bool:
         return module.partition(".")[0] in self._sources
 
@@ -198,6 +205,7 @@ class Code:
         self.use(files)
 
     def after_fork(self) -> None:
+        self.on_disk.after_fork()
         self._of_set_up |= self._imported()
         self._link_files()  # the parent's links go when it does
 

@@ -201,7 +201,7 @@ class Durable:
         session = self._name_session(session_of(key), submit.user)
         if session.number not in self.sessions:
             session.by_token = submit.by_token
-        batch = self.batches[key] = Batch(key, files=submit.files)
+        batch = self.batches[key] = Batch(key, files=submit.files, at=submit.named_at - submit.age)
         with self._engine.batches.containing(batch):
             self._engine.batches.add(session, specs, batch, partial(self.holds.hold_all, session))
         session.jobs[submit.job].targets = submit.targets

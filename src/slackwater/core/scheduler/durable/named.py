@@ -29,6 +29,7 @@ class NamedBatch:
     notes: bytes  # none if the release that stored it did not list what tasks wrote
     dropped: list[tuple[int, int]]
     is_cached: bool = False
+    uncovered: set[int] = field(default_factory=set)  # keys of tasks whose names say too little
 
 
 @dataclass(slots=True)
@@ -67,6 +68,7 @@ class Named:
         self.rows: dict[int, StoredCache] = {}
         self.kept: set[int] = set()  # the keys in those
         self.finished: list[Result] = []  # cached ones, each held once until it is taken from here
+        self.arrived: dict[int, NamedBatch] = {}  # until `Caching` has looked at their inputs
         self._cluster = engine.cluster
         self._engine = engine
         self._holds = holds
@@ -93,6 +95,8 @@ class Named:
             self._cluster.recorded[batch.key] = wrote = record.wrote.setdefault(submit.run, set())
             if not submit.notes:
                 wrote.add(UNSEEN_FILES)
+        if submit.recalled:
+            self.arrived[batch.key] = named
         cache = self.cache_of(submit.user)
         for task, name, _ in self.tasks_in(named):
             task.result.mentions += bool(submit.script)
@@ -113,6 +117,7 @@ class Named:
         if (named := self.batches.pop(key, None)) is None:
             return
         self._cluster.recorded.pop(key, None)
+        self.arrived.pop(key, None)
         if record := self.records.get(named.script):  # only a standby has yet to let it go
             record.batches.pop(key, None)
             if not record.batches:

@@ -7,19 +7,24 @@ from collections import OrderedDict
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.durable.named import Cache
 from slackwater.core.scheduler.engine import Engine
-from slackwater.core.state.records import Job, Result, Session
+from slackwater.core.state.records import Job, Result, Session, Task
 from slackwater.core.state.stored import Shelf, StoredCache
 from slackwater.core.state.users import User, number_of
-from slackwater.protocol.recall import FORM_BYTES, CacheView, Finding, KeptView
+from slackwater.protocol.recall import FORM_BYTES, UNCOVERED, CacheView, Finding, KeptView
 
 MOST_KEPT = 2_000_000  # results of one user
 SLICE = 1_000  # results on their way to the store that are looked at in a tick
 SWEEP_SECONDS, SWEEP_SECONDS_A_ROW = 1.0, 1e-4  # between looks for what has expired
+MOST_REASONS, MOST_TOLD = 5, 500  # in a job's report for what is not kept, and characters of each
 REASON = "it is cached"
 
 
 class Caching:
-    """The cache never makes a task run. It holds a result only from when that is ready."""
+    """The cache never makes a task run. It holds a result only from when that is ready.
+
+    A task that has read more than its name covers is not found again, nor is what follows it. That
+    is only remembered, so of an earlier scheduler's results it trusts just those that were kept.
+    """
 
     def __init__(self, engine: Engine, durable: Durable) -> None:
         self._cluster = engine.cluster
@@ -29,8 +34,10 @@ class Caching:
         self._on_workers = OrderedDict[int, None]()  # kept keys, which may have copies there
         self._is_listed = False  # so are those from before a restart
         self._sweeps_at = 0.0
+        self._cluster.on_uncovered = self._note_uncovered
 
     def find(self, cache: Cache, name: bytes) -> tuple[Result | None, Finding]:
+        self._look_at_arrivals()
         if (key := cache.keys.get(name)) is None:
             if (other := cache.latest.get(name[:FORM_BYTES])) is None:
                 return None, Finding.NEW
@@ -44,11 +51,52 @@ class Caching:
             return None, Finding.EXPIRED
         if result.error is not None:
             return None, Finding.FAILED
-        if not (result.ready or result.kept or (result.task.active and result.refs)):
+        if self._is_uncovered(result):
+            return None, Finding.UNCOVERED
+        is_there = result.ready or result.kept or (result.task.active and result.refs)
+        if not (is_there and self._is_vouched_for(result)):
             return None, Finding.NOT_KEPT
+        if not result.checksum:
+            result.group.job.joined_at = self._cluster.last_run
         if key in self._named.kept:
             self._on_workers[key] = None
         return result, Finding.CACHED
+
+    def _is_uncovered(self, result: Result) -> bool:
+        named = self._named.batches.get(result.batch.key)
+        return named is not None and result.task.key in named.uncovered
+
+    def _is_vouched_for(self, result: Result) -> bool:
+        return result.batch.is_new or result.literal or result.key in self._named.kept
+
+    def _note_uncovered(self, key: int, what: str) -> None:
+        if (task := self._cluster.tasks.get(key)) is not None and (count := self._withdraw(task)):
+            outcomes, why = task.group.job.recalled, UNCOVERED + what[:MOST_TOLD]
+            if why in outcomes or sum(e.startswith(UNCOVERED) for e in outcomes) < MOST_REASONS:
+                outcomes[why] = outcomes.get(why, 0) + count
+
+    def _look_at_arrivals(self) -> None:
+        """A batch may come after one of its inputs has been withdrawn."""
+        while arrived := self._named.arrived:
+            named = arrived.pop(next(iter(arrived)))
+            for task, _, _ in self._named.tasks_in(named) if named.batch.is_new else ():
+                if any(self._spoils(each, named.job) for each in task.deps):
+                    self._withdraw(task)
+
+    def _spoils(self, result: Result, job: Job) -> bool:
+        is_doubted = result.group.job is job and not self._is_vouched_for(result)
+        return is_doubted or self._is_uncovered(result)
+
+    def _withdraw(self, first: Task) -> int:
+        """It and all that follows. Returns how many of those were to be cached."""
+        stack, count = [first], 0
+        while stack:
+            named = self._named.batches.get((task := stack.pop()).batch.key)
+            if named is not None and task.key not in named.uncovered:
+                named.uncovered.add(task.key)
+                count += bool(task.options and task.options.cache)
+                stack += (user for each in task.results for user in each.dependents or ())
+        return count
 
     def _submitted(self, result: Result) -> float:
         return self._named.batches[result.batch.key].at
@@ -88,6 +136,7 @@ class Caching:
                 deposits.begin(result, next(iter(result.holders)), REASON, drops=is_idle)
 
     def cycle(self) -> None:
+        self._look_at_arrivals()
         finished, self._named.finished = self._named.finished, []
         together: dict[tuple[Job, int], list[Result]] = {}
         for result in dict.fromkeys(finished):
@@ -110,6 +159,7 @@ class Caching:
         cache = self._named.cache_of(result.group.session.user)
         is_current = self._submitted(result) > cache.cleared
         is_current &= self._expiry(result) > self._cluster.now
+        is_current &= result.batch.is_new and not self._is_uncovered(result)
         is_new = result.key not in self._named.kept
         return is_current and is_new and result.ready and not (result.stays or result.error)
 

@@ -3,8 +3,8 @@
 from __future__ import annotations
 
 from array import array
-from collections.abc import Iterable
 from dataclasses import dataclass, field
+from operator import itemgetter
 
 from xxhash import xxh3_128_hexdigest
 
@@ -16,10 +16,11 @@ from slackwater.core.scheduler.recall.heritage import Heritage, Index
 from slackwater.core.state.records import Result, Session
 from slackwater.core.state.stored import StoredFile
 from slackwater.protocol import recall as steps
-from slackwater.protocol.plugins import PLUGIN_SUFFIX
-from slackwater.protocol.recall import FOUND, NAME, Finding
+from slackwater.protocol.plugins import PLUGIN_SUFFIX, owner_of
+from slackwater.protocol.recall import FOUND, NAME, Finding, strings_in
 
 SLICE = 20_000  # names that are looked for in one turn
+MOST_NAMED = 200  # strings of a plugin that count
 PATIENCE_SECONDS = 60.0  # for another client's submission, after which the work is done twice
 
 
@@ -40,14 +41,14 @@ class Recall:
         self._engine = engine
         self._durable = durable
         self._claims: dict[tuple[Session, int], _Claim] = {}
-        self._digests: dict[int, str] = {}  # of uploaded files, by version
+        self._digests: dict[int, tuple[str, list[str]]] = {}  # of uploaded files, by version
 
     def answer(self, asker: Session, step: steps.Step) -> Order:
         if (script := getattr(step, "script", 0)) and not self.heritage.is_own(script, asker):
             raise OrderFailed("this run of the script has been given up")
         match step:
             case steps.Survey():
-                return self._surroundings(asker, script)
+                return self._surroundings(asker)
             case steps.Earlier(_, run):
                 return (yield from self.heritage.past(script, run))
             case steps.Written(_, sent):
@@ -135,32 +136,32 @@ class Recall:
             self.heritage.cycle()
             self.caching.cycle()
 
-    def _surroundings(self, asker: Session, script: int) -> steps.Surroundings:
-        """A script tells of its own plugins, and never names what an earlier run uploaded."""
+    def _surroundings(self, asker: Session) -> steps.Surroundings:
+        """Every upload counts, as its tasks can import or open any. They come in import order."""
         files = self._durable.files
-        runs = self._durable.scripts.all[script].clients if script else {}
-        seen: dict[str, tuple[tuple[bool, bool, int], StoredFile]] = {}
-        for version in sorted(files.versions.keys() - files.kits.keys()):
-            if (file := files.versions[version]).session not in runs:
-                rank = file.session == asker.number, file.user == asker.user, version
-                if file.name not in seen or rank > seen[file.name][0]:
-                    seen[file.name] = rank, file
+        uploads = ((at, file) for at, file in files.versions.items() if at not in files.kits)
+        ranked = [((f.session == asker.number, f.user == asker.user, at), f) for at, f in uploads]
+        seen: dict[str, tuple[int, StoredFile]] = {}
+        for (_, _, version), file in sorted(ranked, key=itemgetter(0), reverse=True):
+            seen.setdefault(file.name, (version, file))
         known, self._digests = self._digests, {}
-        by_user: dict[str, set[str]] = {asker.user: {asker.environment}}
-        for name, ((_, _, version), file) in seen.items():
-            digest = self._digests[version] = known.get(version) or xxh3_128_hexdigest(file.content)
+        texts, plugins, named = [asker.environment], [], list[str]()
+        for name, (version, file) in seen.items():
+            digest, strings = self._digests[version] = known.get(version) or _look_at(file)
             if not name.endswith(PLUGIN_SUFFIX):
-                by_user.setdefault(file.user, set()).add(f"{name} {digest}")
-            elif file.content and files.reaches(file, asker):
-                by_user[asker.user].add(digest)
-        digests = {user: _digest(texts) for user, texts in by_user.items()}
-        others = [f for _, f in seen.values() if f.user != asker.user and f.user in digests]
-        modules = {file.name.partition(".")[0]: digests[file.user] for file in others}
-        return steps.Surroundings(digests[asker.user], modules)
+                texts.append(f"{name} {digest} {file.user == asker.user}")
+            elif file.content and files.reaches(file, asker) and owner_of(name) in ("", asker.user):
+                plugins.append((version, digest))
+                named += (each for each in strings if file.user == asker.user or each[0] == "/")
+        texts += (digest for _, digest in sorted(plugins))
+        return steps.Surroundings(xxh3_128_hexdigest("\0".join(texts).encode()), sorted({*named}))
 
 
 _NEW = None, Finding.NEW
 
 
-def _digest(texts: Iterable[str]) -> str:
-    return xxh3_128_hexdigest("\0".join(sorted(texts)).encode())
+def _look_at(file: StoredFile) -> tuple[str, list[str]]:
+    """Its digest and, if it is a plugin, the strings by which it may name files and modules."""
+    strings = strings_in(file.content) if file.name.endswith(PLUGIN_SUFFIX) else []
+    named = [each for each in strings if each and each.isprintable()]
+    return xxh3_128_hexdigest(file.content), named[:MOST_NAMED]

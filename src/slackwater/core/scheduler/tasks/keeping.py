@@ -171,6 +171,8 @@ class Keeping:
     def note_missed(self, reports: list[Done], was_given_up: bool = False) -> None:
         """Of runs that ended out of the scheduler's sight. Comes before their copies are judged."""
         find = self._cluster.tasks.get
+        for done in (each for each in reports if each.uncovered):
+            self._cluster.on_uncovered(done.key, done.uncovered)
         missed = [e for e in reports if not ((task := find(e.key)) and task.result.checksum)]
         self._missed += missed
         self.precedence.heard(missed, was_given_up)

@@ -208,6 +208,13 @@ class Outcomes:
         if not made_from_current_inputs(task, done.basis):
             self._lifecycle.requeue(task)
             return False
+        if done.uncovered:
+            self._cluster.on_uncovered(task.key, done.uncovered)
+            # It may have read a file before a later submission, which now shares it, changed that.
+            is_joined = done.run <= task.group.job.joined_at and not task.made
+            if is_joined and not (done.had_effect or task.is_writer):
+                self._lifecycle.requeue(task)
+                return False
         if done.drew and (failure := self._draws.note(task, done.drew)) is not None:
             self._lifecycle.fail(task, failure)
             return False

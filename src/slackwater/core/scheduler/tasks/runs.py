@@ -96,6 +96,7 @@ def run_of(
         group.needs.longest,
         room_elsewhere(cluster, task) if cluster.moves or options else cluster.most_room,
         group.longest if group.report.runs >= LEAST_TIMED else 0.0,
+        cluster.now - task.batch.at,
         *(_particulars(task, cluster) if is_unusual else ()),
     )
 

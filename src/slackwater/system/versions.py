@@ -1,0 +1,63 @@
+"""The versions of files and modules, as both a client and a task process work them out."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
+
+from xxhash import xxh3_64_intdigest
+
+CODE = ".py", ".so", ".pyd"
+_LIBRARIES = (
+    os.path.dirname(os.__file__) + os.sep,
+    os.path.dirname(os.path.dirname(__file__)) + os.sep,
+)
+
+
+def digest_of(*parts: object) -> int:
+    """In 63 bits, of values whose `repr` is all that there is to them."""
+    return xxh3_64_intdigest(ascii(parts).encode()) >> 1
+
+
+def status_of(path: str) -> os.stat_result | None:
+    try:
+        return os.stat(path)
+    except (OSError, ValueError):
+        return None
+
+
+def version_of(status: os.stat_result | None) -> int:
+    """Without its device, which each machine numbers for itself. Zero if it is absent."""
+    if status is None:
+        return 0
+    return digest_of(status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns)
+
+
+def folders_above(path: str) -> Iterator[str]:
+    """The nearest first."""
+    while (parent := os.path.dirname(path)) != path:
+        yield (path := parent)
+
+
+def is_installed(path: str) -> bool:
+    """Whether it belongs to Python, to Slackwater, or to a package that was installed."""
+    is_package = "site-packages" in path or "dist-packages" in path
+    return is_package or (path + os.sep).startswith(_LIBRARIES)
+
+
+def code_in(place: str) -> Iterator[tuple[str, bytes]]:
+    """The paths and contents of a module's file, or of all that a package could import."""
+    paths = [] if os.path.isdir(place) else [place]
+    for folder, folders, files in os.walk(place):
+        folders[:] = (each for each in folders if each.isidentifier() and each != "__pycache__")
+        paths += (os.path.join(folder, each) for each in files if each.endswith(CODE))
+    for path in paths:
+        with suppress(OSError), open(path, "rb") as file:
+            yield path, file.read()
+
+
+def package_digest(place: str, digests: Mapping[str, int]) -> int:
+    """From those of its files. It is the same wherever the package is."""
+    parts = ((path[len(place) :].replace(os.sep, "/"), each) for path, each in digests.items())
+    return digest_of(sorted(parts))
