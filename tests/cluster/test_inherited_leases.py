@@ -1,4 +1,4 @@
-"""Open bugs in a restarted scheduler's wait for the leases of workers that it can't see end."""
+"""A restarted scheduler's wait for the leases of workers that it can't see end."""
 
 import pytest
 
@@ -13,7 +13,6 @@ def bug(name):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
 
 
-@bug("restart-forgets-a-replaced-container")
 def test_a_task_starts_again_after_its_container_and_then_the_scheduler_have(fleet):
     client = fleet.start(0, "--worker-timeout=15")  # so that the first lease outlasts both
     contained_worker(fleet, "w0", machine=0)
