@@ -30,6 +30,10 @@ on the scheduler's disk before it goes ahead. While tasks are running, the chang
 stored instead, and is judged between runs. A run that is still resuming is killed before the change,
 and the next begins without using up a restart.
 
+Three things that differ between runs by no fault of the script are made the same: the cluster's size,
+the order in which `as_completed` gives futures, and fsspec's tokens. Those hold the process's id, and
+Dask's names seed its sorts, so no `set_index` of what `read_parquet` read from S3 ever matched.
+
 ## Options
 
 | Option | Result |
@@ -50,7 +54,7 @@ takes 121 runs.
   writes are read once more, for their digests.
 - A script that submits other work the second time fails if a task had added rows. That includes
   one with an actor, one whose tasks use `__file__`, `to_parquet(append=True)` once files have been
-  added, and an `as_completed` loop that submits writers in another order.
+  added, and a loop over `wait(return_when="FIRST_COMPLETED")` that submits writers in another order.
 - Writing over an older file counts as adding rows, since the gate can't tell those apart. A new file
   under a random name does not, so starting over repeats that.
 - A plugin or `client.run` is judged after it has made its change.

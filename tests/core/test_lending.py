@@ -3,6 +3,7 @@
 import pytest
 
 from slackwater.core.worker.effects import Tell
+from slackwater.core.worker.events import Acted
 from slackwater.protocol.slots import Away, Back, Granted, Result, Secede
 from tests.core.node import CHECKSUM
 from tests.core.test_admission import Busy
@@ -111,3 +112,10 @@ def test_a_writer_ends_with_no_slot_and_its_process_then_waits_for_one():
         node.wait(0.5)
     node.finishes(0)
     assert node.running == [3] and not any(each.has_lent for each in node.machine.slots.all)
+
+
+def test_one_that_has_had_an_effect_goes_on_at_once_and_so_is_never_started_again():
+    node = with_a_reader()
+    node.tell(Acted(0))
+    node.says(0, Back())
+    assert went_on(node)

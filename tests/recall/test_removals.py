@@ -80,3 +80,24 @@ def test_a_removal_is_on_record_before_it_happens(night, removal):  # noqa: F811
         says=STARTS_OVER,
     )
     assert runs == ["first", "first", "second", "second"]
+
+
+def test_so_is_that_of_its_own_file_which_a_task_has_filled(night, tmp_path):  # noqa: F811
+    night(
+        """
+        def fill():
+            slackwater.Event(str(FOLDER)).wait()
+            append(FOLDER / "draft", "row")
+
+        if RUN == 1:
+            (FOLDER / "draft").write_text("head ")
+        filled = client.submit(fill)
+        (FOLDER / "other").write_text("while it runs")
+        slackwater.Event(str(FOLDER)).set()
+        filled.result()
+        (FOLDER / "draft").replace(FOLDER / "result")
+        lose()
+        """,
+        says=STARTS_OVER,
+    )
+    assert (tmp_path / "result").read_text() == "row "

@@ -458,3 +458,42 @@ def test_a_write_that_differs_is_made_afresh_unless_it_appends(night, tmp_path, 
         says="has appended to" if is_append else STARTS_OVER,
     )
     assert len(os.listdir(tmp_path / "out")) == 1 + is_append
+
+
+def test_futures_complete_in_the_order_that_the_earlier_run_saw(night, tmp_path):
+    night(
+        """
+        def after(turn):
+            slackwater.Event(f"{FOLDER} {turn}").wait()
+            return turn
+
+        slackwater.Event(f"{FOLDER} 1").set()
+        waiting = slackwater.as_completed(client.map(after, range(2)), with_results=True)
+        for _, turn in waiting:
+            client.submit(append, FOLDER / "rows", turn).result()
+            if turn == 0:
+                lose()
+            slackwater.Event(f"{FOLDER} {turn - 1}").set()
+        """
+    )
+    assert (tmp_path / "rows").read_text() == "1 0 "
+
+
+def test_a_sort_is_seeded_alike_in_every_run(night):
+    runs = night(
+        """
+        import dask.dataframe as dd, fsspec, pandas as pd
+
+        def note(frame):
+            ran("note")
+            append(FOLDER / "rows", "row")
+            return frame
+
+        (FOLDER / "a.csv").write_text("key\\n3\\n1\\n")
+        read = lambda path, system: pd.read_csv(system.open(path))
+        frame = dd.from_map(read, [f"{FOLDER}/a.csv"] * 2, system=fsspec.filesystem("file"))
+        frame.set_index("key").map_partitions(note, meta={}, enforce_metadata=False).compute()
+        lose()
+        """
+    )
+    assert runs == ["note"] * 2

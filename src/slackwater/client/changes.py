@@ -50,9 +50,10 @@ class Changes:
         self._home = os.path.realpath(log.parent) + "/"
         self._is_resuming, self._is_undone = resumes, False
         self._sent: dict[int, int] = {}  # the last key of each session
-        self._wrote: set[bytes] | None = None  # by its tasks, unless that must be asked again
+        self._wrote: set[bytes] | None = None if resumes else set()  # by its tasks, if known
         self._is_busy = False  # so they may have written more
-        self._judged: set[str] = set()  # paths that it made, or that the scheduler will judge
+        self._stored: set[str] = set()  # paths that the scheduler will judge
+        self._fresh: set[str] = set()  # those that it has made since its last submission
         self._clearing = ""
 
     def __enter__(self) -> Self:
@@ -99,6 +100,7 @@ class Changes:
         if kind == kinds.SUBMITTED:
             session = session_of(key := int(text))
             self._sent[session], self._wrote = max(key, self._sent.get(session, 0)), None
+            self._fresh.clear()
         elif kind == kinds.CAUGHT_UP:
             self._is_resuming = False
         elif kind == kinds.CLEARING:
@@ -130,16 +132,17 @@ class Changes:
             self._ask(steps.Undone(self._key, self._runner, why))
             self._is_undone = True
         elif kind == kinds.NEW:
-            self._judged.add(path)
-        elif self._is_busy and not (path in self._judged or self._is_cleared(path)):
+            self._fresh.add(path)
+        elif self._is_busy and not self._is_settled(path):
             self._ask(steps.Changing(self._key, self._runner, b"".join(digests)))
-            self._judged.add(path)
+            self._stored.add(path)
             self._wrote = None
         if kind != kinds.REMOVED:
             kinds.log_write(str(self._log), kind, path)
 
-    def _is_cleared(self, path: str) -> bool:
-        return bool(self._clearing) and f"{path}/".startswith(self._clearing)
+    def _is_settled(self, path: str) -> bool:
+        is_cleared = bool(self._clearing) and f"{path}/".startswith(self._clearing)
+        return is_cleared or path in self._fresh or path in self._stored
 
     def _written(self) -> set[bytes]:
         if self._wrote is None:

@@ -17,6 +17,8 @@ from slackwater.client.actors import ActorFuture, opened, task_of
 from slackwater.client.arguments import Timeout, seconds
 from slackwater.client.asynchronous import in_thread, in_turn
 from slackwater.client.futures import Future, distinct_in, futures_of, once_ended
+from slackwater.client.recall import replay
+from slackwater.client.recall.turns import Turns
 from slackwater.client.replies import Bell, locked, wait_until
 from slackwater.client.results import Ahead, Deadline, collect
 from slackwater.client.session.outgoing import UNNUMBERED, pieces
@@ -110,7 +112,7 @@ class as_completed:
         self._deadline = Deadline(seconds(timeout))
         self._lock, self._changed = threading.RLock(), Bell()
         self._ready: deque[AnyFuture] = deque()
-        self._pending = 0
+        self._pending, self._turns = 0, Turns[AnyFuture](replay.ranks())
         self._fetched: dict[int, Any] = {}  # results that came along with an earlier one
         self._ahead = Ahead(AHEAD_BYTES, EARLY_BYTES)
         self.update(() if futures is None else futures)
@@ -119,14 +121,19 @@ class as_completed:
         self.update([future])
 
     def update(self, futures: Iterable[AnyFuture]) -> None:
+        futures = list(futures)
         for future in futures:
             if not isinstance(future, Future | ActorFuture):
                 raise TypeError(f"as_completed takes futures, not {future!r}")
-            task_of(future).watch(partial(self._ended, self._expect(), future), tells=False)
+        ready = self._expect(futures)
+        for future in futures:
+            task_of(future).watch(partial(self._ended, ready, future), tells=False)
 
     @locked
-    def _expect(self) -> deque[AnyFuture]:
-        self._pending += 1
+    def _expect(self, futures: list[AnyFuture]) -> deque[AnyFuture]:
+        self._pending += len(futures)
+        for future in futures:
+            self._turns.expect(task_of(future).id)
         return self._ready
 
     def is_empty(self) -> bool:
@@ -143,7 +150,7 @@ class as_completed:
 
     @locked
     def clear(self) -> None:
-        self._ready, self._pending = deque(), 0
+        self._ready, self._pending, self._turns = deque(), 0, Turns(replay.ranks())
         self._fetched.clear()
         self._ahead = Ahead(AHEAD_BYTES, EARLY_BYTES)
         self._changed.ring()
@@ -192,9 +199,16 @@ class as_completed:
     @locked
     def _ended(self, ready: deque[AnyFuture], future: AnyFuture) -> None:
         if ready is self._ready:  # or else it has been cleared since
-            ready.append(future)
-            self._pending -= 1
+            if not self._turns.holds_back(task_of(future).id, future):
+                ready.append(future)
+                self._pending -= 1
             self._changed.ring()
+
+    def _has_ended(self) -> bool:
+        if not self._ready and (future := self._turns.next()) is not None:
+            self._ready.append(future)
+            self._pending -= 1
+        return bool(self._ready)
 
     def _await_ready(self) -> bool:
         """False if there is nothing left to wait for."""
@@ -205,11 +219,11 @@ class as_completed:
 
     @locked
     def _is_settled(self) -> bool:
-        return bool(self._ready) or not self._pending
+        return self._has_ended() or not self._pending
 
     def _has_next(self) -> bool:
         """One that is pending again, having been lost unseen or retried, is waited for again."""
-        while self._ready and not self._ready[0].done():
+        while self._has_ended() and not self._ready[0].done():
             self.add(self._ready.popleft())
         return bool(self._ready)
 
@@ -224,6 +238,7 @@ class as_completed:
         taken: list[AnyFuture] = []
         while len(taken) != most and self._has_next():
             taken.append(self._ready.popleft())
+        replay.note_turns(task_of(each).id for each in taken)
         return taken
 
     def _present_all(self, futures: list[AnyFuture]) -> list[Any]:

@@ -19,6 +19,7 @@ class Notes(msgspec.Struct, array_like=True):
     sizes: dict[int, list[int]] = {}  # the cluster's, by the number of the question
     versions: list[tuple[int, int]] = []  # digests of a name, and of what the script left there
     appends_to: str = ""  # a folder, which `to_parquet` adds files to
+    turns: list[int] = []  # the futures that `as_completed` has given it
 
 
 def merged(stored: Iterable[bytes]) -> Notes:
@@ -26,6 +27,7 @@ def merged(stored: Iterable[bytes]) -> Notes:
     for each in (msgspec.msgpack.decode(it, type=Notes) for it in stored):
         whole.sizes |= each.sizes
         whole.versions += each.versions
+        whole.turns += each.turns
         whole.appends_to = whole.appends_to or each.appends_to
     return whole
 

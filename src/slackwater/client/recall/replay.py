@@ -6,12 +6,14 @@ import enum
 import os
 import re
 import threading
-from collections import Counter
+from collections import Counter, deque
+from collections.abc import Iterable, Mapping
 from functools import partial
 from importlib import import_module
 from typing import Any
 
 import msgspec
+from dask.tokenize import normalize_token
 from xxhash import xxh3_128_hexdigest
 
 from slackwater.client.recall import overwriting
@@ -39,6 +41,7 @@ class Replay:
         self.lock = threading.RLock()
         self.named = 0  # tasks
         self.notes = Notes()  # for its next submission
+        self.turns = deque[int]()  # likewise, but written without the lock
         self.set_up: int = 0  # a digest of what it has given its tasks by other ways, in order
         self.unheld: set[int] = set()  # freed results that it has futures for
         self._resumes = bool(resumes)
@@ -52,6 +55,10 @@ class Replay:
     @property
     def is_looking(self) -> bool:
         return self._resumes and not (self._resuming and self._resuming.is_over)
+
+    @property
+    def ranks(self) -> Mapping[int, int]:
+        return self._resuming.ranks if self._resuming else {}
 
     def resuming(self, session: Session) -> Resuming | None:
         """None if it takes nothing more over."""
@@ -79,6 +86,7 @@ class Replay:
         tell_driver(SUBMITTED, str(max(task.key for task in submit.tasks)))
         with self.lock:
             submit.script, submit.run = self.script, self.run
+            self.notes.turns = [self.turns.popleft() for _ in range(len(self.turns))]
             submit.notes, self.notes = msgspec.msgpack.encode(self.notes), Notes()
             submit.dropped = self._resuming.take_dropped() if self._resuming else []
 
@@ -113,6 +121,15 @@ class Replay:
         return original(data, *rest, **named)
 
 
+def _name_file_systems(module: Any) -> None:
+    """fsspec's own token has the process and the thread in it, and Dask's names seed its sorts."""
+
+    def token(system: Any) -> Any:
+        return normalize_token((type(system), system.storage_args, system.storage_options))
+
+    module.AbstractFileSystem.__dask_tokenize__ = token
+
+
 def _begin() -> Replay | None:
     """Only in the script's own process, and not in those that it starts."""
     driver, *numbers = map(int, os.environ.get(REPLAY_VARIABLE, "0").split())
@@ -121,6 +138,7 @@ def _begin() -> Replay | None:
     replay = Replay(*numbers)
     divert(import_module("cloudpickle.cloudpickle")._get_or_create_tracker_id, replay.name_class)
     divert(import_module("dask.hashing").hash_buffer_hex, replay.hash_anywhere)
+    after_import("fsspec.spec", _name_file_systems)
     after_import("dask.dataframe.dask_expr.io.parquet", partial(overwriting.install, replay))
     import_module("slackwater.task.effects.script").watch()
     after_fork(lambda: globals().update(current=None))
@@ -140,6 +158,16 @@ def records(session: Session, steps: int) -> bool:
     if (overwrite := overwriting.pending.get()) and not current.is_looking:
         overwrite.go_ahead()
     return is_recorded
+
+
+def ranks() -> Mapping[int, int]:
+    """See `Turns`."""
+    return current.ranks if current else {}
+
+
+def note_turns(ids: Iterable[int]) -> None:
+    if current is not None:
+        current.turns += ids
 
 
 def note_set_up(value: Any) -> None:

@@ -22,6 +22,7 @@ class Resuming:
             tell_driver(START_OVER, past.undone)
         self.is_over = False
         self.notes = merged(past.notes)
+        self.ranks = {id: at for at, id in enumerate(dict.fromkeys(self.notes.turns))}
         self.had_effects = bool(past.effects)
         self._keys, self._taken = array("q", past.keys), set[int]()
         self._unclaimed = set(array("q", past.effects))

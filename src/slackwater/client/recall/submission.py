@@ -211,7 +211,6 @@ class Submission:
         is_whole = writers | outputs <= known.keys()
         # The steps of a write go together if it keeps notes, or clears its folder.
         if not is_whole and (overwrite or any(e.options and e.options.opens for e in tasks)):
-            anew |= writers & known.keys() if overwrite else set()
             known = self._matched(tasks, findings, anew | writers)
         if self._replay and self._resuming:
             with self._replay.lock:

@@ -49,7 +49,7 @@ class Lending:
         """Only one that could start again at no other cost lends."""
         if (task := slot.task) is None or task.run.group in self._barred:
             return
-        if not (task.run.once or task.run.sets_up or task.reasons or slot.is_irreplaceable):
+        if not (task.is_tied or task.run.sets_up or task.reasons or slot.is_irreplaceable):
             self.is_on, self._away[slot] = True, (task, now := self._store.now)
             if task not in self._waited:
                 self._is_prompt[task.run.group] = now - slot.started < PROMPT_SECONDS
@@ -79,6 +79,7 @@ class Lending:
         self._back = {p: task for p, task in self._back.items() if p.task is task and p in present}
         free = slots.count - len(self._running()) if self._back else 0
         due = sorted(self._back, key=lambda each: each.started)[: max(free, 0)]
+        due[:0] = [slot for slot, task in self._back.items() if task.is_tied and slot not in due]
         for slot in self._back:
             slot.has_lent = False
         self.has_put_off = bool(due) and may_put_off and not is_short and self._reads_ahead(due)

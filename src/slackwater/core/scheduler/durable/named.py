@@ -41,7 +41,7 @@ class Record:
     cost: int = 0
     saved: int = 0  # bytes of the values that it has fetched, since this scheduler began
     wrote: dict[int, set[bytes]] = field(default_factory=dict)  # by run, as in `Done.wrote`
-    once: list[Task] = field(default_factory=list)
+    once: list[Task] = field(default_factory=list)  # but for actors'
 
     def written_since(self, run: int) -> set[bytes]:
         return set[bytes]().union(*(each for its, each in self.wrote.items() if its >= run))
@@ -100,7 +100,7 @@ class Named:
         cache = self.cache_of(submit.user)
         for task, name, _ in self.tasks_in(named):
             task.result.mentions += bool(submit.script)
-            if submit.script and task.is_once:
+            if submit.script and task.is_once and not _is_of_actor(task):
                 self.records[submit.script].once.append(task)
             if task.options is not None and task.options.cache:
                 named.is_cached = True
@@ -154,3 +154,10 @@ class Named:
                 self.kept.update(each.keys)
                 cache.cleared = max(cache.cleared, each.cleared)
         self._holds.hold_for_row(Shelf.CACHE, row, stored.keys if stored else ())
+
+
+def _is_of_actor(task: Task) -> bool:
+    """Its making, its handle or a call. These are `once` for the sake of that actor alone."""
+    options = (each.options for each in (task, *(dep.task for dep in task.deps)))
+    is_call = task.options is not None and task.options.is_call
+    return is_call or any(each is not None and each.alone for each in options)

@@ -70,11 +70,4 @@ class Resuming:
     def _begun_once(self, key: int) -> str:
         record = self._durable.named.records.get(key)
         tasks = filter(self.is_spent, record.once if record else ())
-        return next((each.name for each in tasks if not _is_of_actor(each)), self._rows[key].once)
-
-
-def _is_of_actor(task: Task) -> bool:
-    """Its making, its handle or a call. These are `once` for the sake of that actor alone."""
-    options = (each.options for each in (task, *(dep.task for dep in task.deps)))
-    is_call = task.options is not None and task.options.is_call
-    return is_call or any(each is not None and each.alone for each in options)
+        return next((each.name for each in tasks), self._rows[key].once)
