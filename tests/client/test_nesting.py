@@ -5,6 +5,7 @@ import pickle
 import socket
 import threading
 import time
+import warnings
 import weakref
 from collections import defaultdict
 from concurrent.futures import CancelledError
@@ -80,7 +81,10 @@ def test_a_task_s_collections_go_to_the_cluster_only_if_it_asks(client):
     assert all(client.gather([client.submit(where, workers=each) for each in client.nthreads()]))
 
 
-def test_a_lock_s_waiter_gives_way_to_a_holder_that_needs_its_memory():
+@pytest.mark.parametrize("retries", [0, 1])
+def test_a_lock_s_waiter_gives_way_to_a_holder_that_needs_its_memory(retries):
+    """It has set an event, so it starts again only if it may. Otherwise memory is paged."""
+
     def hold(lock, waiting):
         with lock:
             waiting.set()
@@ -96,9 +100,10 @@ def test_a_lock_s_waiter_gives_way_to_a_holder_that_needs_its_memory():
 
     with Client(n_workers=1, threads_per_worker=2, memory_limit="448MiB") as client:
         shared = Lock(), Event()
-        with pytest.warns(RuntimeWarning, match="start again"):
-            futures = [client.submit(each, *shared) for each in (hold, wait)]
+        with warnings.catch_warnings(record=True, action="always") as said:
+            futures = [client.submit(hold, *shared), client.submit(wait, *shared, retries=retries)]
             assert [future.result(60) for future in futures] == [True, True]
+        assert any("start again" in str(each.message) for each in said) == bool(retries)
 
 
 def test_futures_within_objects_reach_tasks_as_futures(client):

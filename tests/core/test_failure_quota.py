@@ -5,6 +5,7 @@ import os
 import pytest
 
 from slackwater.config.limits import KIB, MIB
+from slackwater.core.scheduler.base import quota as quotas
 from slackwater.core.scheduler.base.events import WorkerSpoke
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Cause, Failure
@@ -32,7 +33,8 @@ def raising(size, count, quota):
 
 
 @pytest.mark.parametrize(("quota", "most"), [(20 * MIB, 6 * MIB), (0, 65 * MIB)])
-def test_later_exceptions_are_shortened_and_keep_their_type(quota, most):
+def test_later_exceptions_are_shortened_and_keep_their_type(monkeypatch, quota, most):
+    monkeypatch.setattr(quotas, "MOST_WHOLE_FAILURES", 64 * MIB)
     desk, _, _, errors = raising(MIB, 80, quota)
     assert {type(each) for each in errors} == {UnicodeDecodeError}
     assert len(errors[0].object) == MIB

@@ -16,7 +16,7 @@ from slackwater.protocol.base import Failure
 
 RESERVED_BYTES = 8 * MIB  # for the journal's log, and for what it records of accepted work
 LEAST_QUOTA = 256 * KIB  # so that small jobs go on while something else fills the disk
-MOST_WHOLE_FAILURES = 64 * MIB  # of one user's, which the scheduler has in memory too
+MOST_WHOLE_FAILURES = 256 * MIB  # of one user's, which the scheduler has in memory too
 BARE_CHARS = 200  # of a failure's text, past its user's quota
 LITERAL = 0  # in a shelf's place, for what a literal's own file costs its user
 
