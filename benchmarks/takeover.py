@@ -23,13 +23,13 @@ from stand_ins import Fleet
 import slackwater
 from slackwater.bench.workload import Size
 from slackwater.bench.workloads.graphs import Nightly
-from slackwater.cli.standbys import free_ports, start_etcd
+from slackwater.cli.standbys import reserve_ports, start_etcd
 from slackwater.deploy.supervisor import Supervisor
 from slackwater.net.tokens import TOKEN_VARIABLE, new_token
 
 
 def start_schedulers(supervisor: Supervisor, standbys: int, token: str) -> list[str]:
-    ports = free_ports(0, standbys + 6)
+    ports = reserve_ports(supervisor, 0, standbys + 6)
     etcd = start_etcd(supervisor, supervisor.folder, ports[1 + standbys :]) if standbys else ""
     for port in ports[: 1 + standbys]:
         flags = [f"--port={port}", f"--state-dir={supervisor.folder / str(port)}", f"--etcd={etcd}"]

@@ -43,7 +43,6 @@ def test_a_job_is_redone_though_a_worker_that_it_never_used_keeps_restarting(mon
     assert (total.error, state(total)) == (None, "running")
 
 
-@bug("small-losses-fail-a-job-that-gains")
 def test_a_job_that_gains_more_than_each_loss_takes_is_not_failed(monkeypatch):
     monkeypatch.setattr(KeptQuota, "is_crowded", True)
     monkeypatch.setattr(tuning, "MOST_SETBACKS", 3)

@@ -1,7 +1,13 @@
+import contextlib
+import socket
 import subprocess
 import sys
 
+import pytest
+
 from slackwater import Client
+from slackwater.cli.standbys import reserve_ports
+from slackwater.deploy.supervisor import Supervisor
 from slackwater.net.tokens import token_path
 from tests.deploy.processes import eventually
 
@@ -40,3 +46,10 @@ def test_its_token_files_follow_a_change(etcd, tmp_path, monkeypatch):
                 assert client.ask("status")["workers"] == []
         finally:
             up.terminate()
+
+
+def test_its_ports_are_given_to_no_one_else_while_its_servers_start():
+    with contextlib.closing(Supervisor("")) as supervisor:
+        for port in reserve_ports(supervisor, 0, 2):
+            with socket.socket() as other, pytest.raises(OSError, match="in use"):
+                other.bind(("127.0.0.1", port))

@@ -7,7 +7,6 @@ import fcntl
 import logging
 import os
 import shutil
-import socket
 import time
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
@@ -16,7 +15,7 @@ from pathlib import Path
 from slackwater.cli import CommandError
 from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.deploy import machine, nodes
-from slackwater.deploy.rendezvous import keep_token, kept_token
+from slackwater.deploy.rendezvous import keep_token, kept_token, reserved_port
 from slackwater.deploy.sources import as_flags
 from slackwater.deploy.supervisor import POLL_SECONDS, Supervisor
 from slackwater.net.addresses import format_address
@@ -38,10 +37,10 @@ def up(first: SchedulerSettings, worker: WorkerSettings, count: int | None, stan
     count = nodes.default_count(worker) if count is None else count
     nodes.check_count(count)
     worker = nodes.with_memory_share(worker, count or machine.cores())
-    ports = free_ports(first.port, standbys)
     machine.raise_file_limit()
     with contextlib.ExitStack() as stack:
         supervisor = stack.enter_context(contextlib.closing(Supervisor(worker.spill_dir)))
+        ports = reserve_ports(supervisor, first.port, standbys)
         state = (
             supervisor.folder / "state" if first.state_dir == os.devnull else Path(first.state_dir)
         )
@@ -55,7 +54,9 @@ def up(first: SchedulerSettings, worker: WorkerSettings, count: int | None, stan
         if first.store and first.state_dir == os.devnull and not first.etcd:
             for folder in folders:  # any may have led last
                 supervisor.clear_store_afterwards(str(folder), environment)
-        etcd = first.etcd or start_etcd(supervisor, state, _etcd_ports(state, first.port))
+        etcd = first.etcd or start_etcd(
+            supervisor, state, _etcd_ports(supervisor, state, first.port)
+        )
         host, addresses = reachable_name(first.host), []
         for index, port in enumerate(ports):
             settings = replace(
@@ -103,12 +104,14 @@ def _alone_in(state: Path) -> Iterator[None]:
         yield
 
 
-def _etcd_ports(state: Path, first: int) -> list[int]:
+def _etcd_ports(supervisor: Supervisor, state: Path, first: int) -> list[int]:
     """The same at every start, since etcd's data names its members' ports."""
     record = state / "etcd-ports"
     if not record.exists():
         state.mkdir(mode=0o700, parents=True, exist_ok=True)
-        chosen = free_ports(first, MOST_STANDBYS + 2 * ETCD_MEMBERS)[-2 * ETCD_MEMBERS :]
+        chosen = reserve_ports(supervisor, first, MOST_STANDBYS + 2 * ETCD_MEMBERS)[
+            -2 * ETCD_MEMBERS :
+        ]
         record.write_text(" ".join(map(str, chosen)))
     return list(map(int, record.read_text().split()))
 
@@ -135,14 +138,13 @@ def main(arguments: Sequence[str]) -> None:
     os.execvp("etcd", ["etcd", *(each for each in arguments if "--outcome-file" not in each)])
 
 
-def free_ports(first: int, others: int) -> list[int]:
+def reserve_ports(supervisor: Supervisor, first: int, others: int) -> list[int]:
+    """No connection is given one of them, as it could be while its server starts."""
     wanted = [first, *(first and first + PORT_GAP + index for index in range(others))]
-    with contextlib.ExitStack() as stack:
-        try:
-            held = [stack.enter_context(socket.create_server(("127.0.0.1", n))) for n in wanted]
-        except (OSError, OverflowError) as error:
-            raise SettingError(f"--standbys needs the ports {wanted}: {error}") from None
-        return [each.getsockname()[1] for each in held]
+    try:
+        return [supervisor.keep(reserved_port("127.0.0.1", each)) for each in wanted]
+    except (OSError, OverflowError, StartError) as error:
+        raise SettingError(f"--standbys needs the ports {wanted}: {error}") from None
 
 
 def _await_cluster(

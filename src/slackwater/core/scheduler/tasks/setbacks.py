@@ -18,6 +18,7 @@ class _Standstill:
     since: float
     redone: int
     lost: int  # workers, at its latest loss
+    fewest: int  # tasks that it has had left
     setbacks: int = 0
 
 
@@ -51,12 +52,14 @@ class Setbacks:
             for job in (each for each in cluster.jobs.values() if each.active and each in undone):
                 self._note_loss(job)
         for job, standstill in list(self._jobs.items()):
-            if self._is_hopeless(job, standstill):
+            if job.active < standstill.fewest:  # it gains on its losses
+                standstill.fewest, standstill.setbacks = job.active, 0
+            elif self._is_hopeless(job, standstill):
                 self._chores.start(self._fail(job, self._jobs.pop(job)))
 
     def _note_loss(self, job: Job) -> None:
         redone, lost = _redone(job), self._cluster.totals.workers_lost
-        new = _Standstill(job.finished, self._cluster.now, redone, lost)
+        new = _Standstill(job.finished, self._cluster.now, redone, lost, job.active)
         if lost > (standstill := self._jobs.setdefault(job, new)).lost:
             standstill.setbacks += redone > standstill.redone
             standstill.redone, standstill.lost = redone, lost

@@ -119,6 +119,16 @@ static int is_making_room(struct page *page, int pid) {
     return member && member->paging_out;
 }
 
+/* Lets those that page out go on, as a stop may have met one just as it began. True if there are any. */
+static int spare_pagers(struct page *page) {
+    int found = 0;
+    for (struct member *each = page->members; each < page->members + page->count; each++) {
+        int64_t pid = each->pid;
+        if (pid > 0 && each->paging_out) page->resumed++, kill(pid, SIGCONT), found = 1;
+    }
+    return found;
+}
+
 /* Parents stop first and go on last, so that none sees its child stop. */
 static void halt(struct tree *tree, int number) {
     struct relatives *halted = &tree->halted;
@@ -233,6 +243,7 @@ static int look(struct tree *tree, int64_t now) {
     int is_over = holding.held + (pages_all(page) ? 0 : ahead) > page->limit;
     /* One that pages can make room only while it runs. So it is stopped just to see whether it can be. */
     int may_page_out = page->window && (pages_all(page) ? !is_running && unannounced < LEAST_GROWTH : !tree->was_paging);
+    if (may_page_out && page->stopped && spare_pagers(page)) may_page_out = 0; /* the others would outgrow them */
     tree->was_paging = page->window > 0;
     tree->stays_over = is_over && (tree->stays_over || (page->stopped && may_page_out));
     if (page->stopped && (!is_over || may_page_out)) resume(tree);
