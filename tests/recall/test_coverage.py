@@ -4,6 +4,7 @@ import glob
 import importlib
 import os
 import random
+import runpy
 import sqlite3
 import subprocess
 import tempfile
@@ -233,6 +234,8 @@ COVERED = {
     "a pattern": lambda at: dask.delayed(lambda e: [*map(read, glob.glob(e))])(f"{at}/*.csv"),
     "an absent file": lambda at: dask.delayed(os.path.exists)(str(at / "absent")),
     "a program": lambda at: dask.delayed(subprocess.check_output)(["cat", str(at / "0.csv")]),
+    "a step's text": lambda at: db.from_sequence([1]).map(str).fold(max),
+    "a database": lambda at: dask.delayed(in_sqlite)(str(at / "rates.db")),
     "read_csv": lambda at: dd.read_csv(at / "*.csv").v.sum(),
     "read_text": lambda at: db.read_text(at / "*.csv").count(),
     "read_parquet": lambda at: dd.read_parquet(at / "days").groupby("k").v.sum(),
@@ -249,6 +252,8 @@ def test_what_reads_only_what_it_is_given_is_kept(connect, tmp_path, work):
     frame.to_csv(tmp_path / "0.csv")
     frame.to_parquet(tmp_path / "days", partition_cols=["k"])
     (tmp_path / "link").symlink_to("0.csv")
+    with closing(sqlite3.connect(tmp_path / "rates.db")) as base:
+        frame.to_sql("rates", base)
     with dask.config.set(scheduler="sync"):
         da.to_npy_stack(tmp_path / "stack", da.arange(4, chunks=2))
     client, collection, outcomes = connect(), COVERED[work](tmp_path), []
@@ -270,6 +275,17 @@ def test_what_follows_an_uncovered_task_runs_again_and_its_sibling_does_not(
         with dask.annotate(cache=True):
             assert client.gather(client.compute(steps)) == [text, text, 1]
         assert runs.take() == count
+
+
+def test_what_is_shuffled_from_an_uncovered_task_runs_again(connect, tmp_path):
+    client, number = connect(), hidden(path := tmp_path / "rates")
+    for text in ("1", "2"):
+        path.write_text(text)
+        frame = dd.from_map(
+            lambda k: pd.DataFrame({"k": [k], "v": int(read(shown(number)))}), [0, 1]
+        )
+        with dask.annotate(cache=True):
+            assert client.compute(frame.shuffle("k")).result().v.tolist() == [int(text)] * 2
 
 
 def test_a_task_that_is_shared_after_it_has_read_a_file_runs_again(connect, tmp_path):
@@ -409,3 +425,16 @@ def test_a_colleagues_new_archive_counts(connect, tmp_path):
             archive.writestr("team_prices.py", f"RATE = {rate}\n")
         colleague.upload_file(path)
         assert cached(client, rate_of, "team_prices")[0] == rate
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/cache-misses-the-workers-own-packages.md")
+def test_a_package_that_only_workers_have_counts(connect, tmp_path):
+    (packages := tmp_path / "site-packages").mkdir()
+
+    def installed_rate(number):
+        return runpy.run_path(shown(number))["RATE"]
+
+    client = connect()
+    for rate in range(2):
+        (packages / "prices.py").write_text(f"RATE = {rate}")
+        assert cached(client, installed_rate, hidden(packages / "prices.py"))[0] == rate

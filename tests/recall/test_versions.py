@@ -99,3 +99,16 @@ def test_restart_gives_the_new_version_of_a_module_that_set_up_imported(connect,
     module = edit(20)
     client.restart()
     assert client.submit(module.rate).result() == 20
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/late-worker-imports-a-later-edit.md")
+def test_a_worker_that_first_imports_a_module_after_an_edit_runs_the_jobs_version(
+    connect, edit, tmp_path
+):
+    os.mkfifo(pipe := tmp_path / "pipe")
+    client = connect()
+    earlier = client.submit(edit(1).rate, client.submit(pipe.read_text))
+    client.submit(int).result()  # so the scheduler has it
+    edit(20)
+    pipe.write_text("")
+    assert earlier.result() == 1

@@ -24,6 +24,7 @@ from slackwater.serialization import class_data, contents, remainders
 from slackwater.serialization.canonical import Call
 from slackwater.serialization.values import Serialized, serialize
 from slackwater.system.imports import after_import
+from slackwater.system.sources import away
 
 Write = Callable[..., Serialized]
 
@@ -72,6 +73,7 @@ def has_del(kind: type) -> bool:
     return hasattr(kind, "__del__") and may_own(kind)
 
 
+@away
 def named_paths(owners: Collection[Any]) -> set[str]:
     """Those that they or their `__del__` methods hold, and that exist."""
     roots = [[getattr(type(each), "__del__", None), each] for each in owners]

@@ -9,8 +9,9 @@ from __future__ import annotations
 
 import errno
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from functools import wraps
 from typing import Any
 
 from slackwater.protocol.base import session_of
@@ -45,6 +46,22 @@ def files() -> set[str]:
 def has_any() -> bool:
     """Whether it has read a file or an object."""
     return bool(objects or (writes.page and writes.page.read.size))
+
+
+def away(function: Callable[..., Any], is_away: bool = True) -> Callable[..., Any]:
+    """The same, but what it looks at is not the task's doing: see task/coverage/looks.py."""
+
+    @wraps(function)
+    def call(*args: Any, **kwargs: Any) -> Any:
+        if not (writes.page and writes.page.is_looking):
+            return function(*args, **kwargs)
+        was = writes.gate().slackwater_look_away(is_away)
+        try:
+            return function(*args, **kwargs)
+        finally:
+            writes.gate().slackwater_look_away(was)
+
+    return call
 
 
 def _writers() -> Iterator[tuple[str, int]]:

@@ -27,11 +27,13 @@ from slackwater.protocol.recall import strings_in
 from slackwater.serialization import serialize
 from slackwater.system.remote_names import is_remote, protocols_of, url_of
 from slackwater.system.versions import digest_of, folders_above, status_of, version_of
+from slackwater.system.writes import LOG_SUFFIXES
 
 MOST_IN_FOLDER = 100_000  # of one that is an argument
 MOST_SKEW_SECONDS = 900  # between a client's clock and S3's, which refuses any more
 TICK, COARSE_TICK = 0.01, 2.0  # seconds in which a file may change again with no new time
 _VERSIONS = ("ETag", "etag", "generation", "mtime", "LastModified", "last_modified", "updated")
+_DATABASES = ".db", ".sqlite", ".sqlite3", ".duckdb"
 _URL = re.compile(r"(?:\S+::)?(?!file:|local:)([\w-]+)://[^\s/]")  # the last of a chain
 
 
@@ -204,6 +206,8 @@ class _Disk:
         """A file, a folder or a pattern, or none of them."""
         if os.path.isdir(path):
             return self.tree(path, MOST_IN_FOLDER)
+        if path.endswith(_DATABASES):  # whose latest rows may be in a log
+            return joined([self.file(path + each) for each in ("", *LOG_SUFFIXES)])
         if not (glob.has_magic(path) and "/" in path):
             return self.file(path)
         return joined([self.file(path), *self._matches(PurePath(path))])

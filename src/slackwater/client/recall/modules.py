@@ -6,11 +6,20 @@ import os
 import re
 import sys
 from contextlib import suppress
+from functools import lru_cache
 from itertools import islice
 
 from xxhash import xxh3_64_intdigest
 
-from slackwater.system.versions import CODE, code_in, digest_of, is_installed, package_digest
+from slackwater.system.versions import (
+    CODE,
+    code_in,
+    digest_of,
+    is_installed,
+    package_digest,
+    status_of,
+    version_of,
+)
 
 _WORD = re.compile(rb"[A-Za-z_]\w*")
 MOST_SEARCHED = 1_000  # names in a folder, for a sign that it has code
@@ -38,7 +47,14 @@ def _has_code(place: str) -> bool:
     """A folder needs no `__init__.py` to be imported."""
     if place.endswith(CODE) or os.path.exists(os.path.join(place, "__init__.py")):
         return True
-    with suppress(OSError), os.scandir(place) as entries:
+    return os.path.basename(place).isidentifier() and _lists_code(
+        place, version_of(status_of(place))
+    )
+
+
+@lru_cache(maxsize=1_024)
+def _lists_code(folder: str, _version: int) -> bool:
+    with suppress(OSError), os.scandir(folder) as entries:
         return any(each.name.endswith(CODE) for each in islice(entries, MOST_SEARCHED))
     return False
 

@@ -16,7 +16,6 @@ from slackwater.protocol.covers import Cover, Sort, cover_in, entry
 from slackwater.protocol.slots import Execute
 from slackwater.system import sources
 from slackwater.system.versions import digest_of, folders_above, status_of, version_of
-from slackwater.task import worker
 from slackwater.task.coverage import files, looks, remote
 from slackwater.task.coverage.looks import Kind, Look
 from slackwater.task.setup import SetUp
@@ -29,6 +28,7 @@ _NO_COVER = Cover()
 class _Doubt(NamedTuple):
     look: Look
     cover: Cover  # of its task
+    session: int = 0
 
 
 class Check:
@@ -60,12 +60,12 @@ class Check:
                 versions[look] = tag or version_of(status_of(look.place))
 
     def is_unfit_for(self, order: Execute) -> bool:
-        """A task that is like the cause of a doubt would only load the same again."""
+        """Not for a task like the one that left a doubt, which would only load the same again."""
         cover = cover_in(order.payload)
         for doubt in self._doubts_for(cover):
             if doubt.cover.functions != cover.functions:
                 return doubt.cover.submission != cover.submission
-            return self._is_covered(doubt.look, cover)
+            return doubt.session != session_of(order.key) or self._is_covered(doubt.look, cover)
         return bool(self._outdated(cover))
 
     def note_unwatched(self, has_imported: bool) -> None:
@@ -93,14 +93,12 @@ class Check:
         data, earlier = list(self._data_in(made + found)), list(self._doubts_for(cover))
         if stray := next((each for each in data if not self._is_covered(each, cover)), None):
             for keeper in (cover.functions, _ANY) if may_hold else (cover.functions,):
-                self._doubts[keeper] = _Doubt(stray, cover)
+                self._doubts[keeper] = _Doubt(stray, cover, session_of(order.key))
             return _text_of(stray)
         outdated = self._outdated(cover)
         for look in data[: MOST_HELD - len(self._held)] if may_hold else ():
             if look.kind == Kind.READS:
                 self._held.setdefault(look.place, version_of(status_of(look.place)))
-        if worker.task and worker.task.access:
-            return "used a client"
         if earlier:
             return f"followed one that {_text_of(earlier[0].look)}"
         for versions in of_set_up:
@@ -164,6 +162,7 @@ def _is_among(path: str, own: set[str]) -> bool:
 def _text_of(look: Look) -> str:
     return {
         Kind.HIDES: "ran {}, whose reads can't be seen",
+        Kind.SUBMITS: "submitted tasks, whose reads can't be seen",
         Kind.TOO_MANY: "looked at too many files to list",
         Kind.IMPORTS: "imported {}, which its fingerprint lacks",
     }.get(look.kind, "looked at {}, which its fingerprint lacks in that version").format(look.place)

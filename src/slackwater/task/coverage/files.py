@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import re
 import stat
 import sys
 
@@ -23,6 +24,7 @@ _NAMING_CREDENTIALS = (
     "GOOGLE_APPLICATION_CREDENTIALS REQUESTS_CA_BUNDLE SSL_CERT_FILE"
 )
 _SYSTEM = "/proc /sys /dev /run/secrets /var/run/secrets"
+_OF_LIBRARIES = re.compile(r"/\.numba_config\.yaml$|^(/var)?/tmp/polars-[^/]*(/|$)|/__pycache__/")
 _SHARED_MEMORY = "/dev/shm/"  # a folder like any other, but for these
 _SEMAPHORES = "/dev/shm/sem.", "/dev/shm/psm_"
 
@@ -42,7 +44,7 @@ class Places:
             *_SYSTEM.split(),
         ]
         self._left_out = tuple(f"{each}/" for each in {*places, *map(os.path.realpath, places)})
-        others = *self._scratch, os.path.join(os.getcwd(), "x"), "/tmp/x", __file__
+        others = *self._scratch, os.path.join(os.getcwd(), "x"), "/tmp/x", "/var/tmp/x", __file__
         self._on_the_way = {up for each in (*places, *others) for up in folders_above(each)}
 
     def is_left_out(self, path: str) -> bool:
@@ -51,7 +53,7 @@ class Places:
             return not os.path.realpath(path).startswith(os.path.realpath(worker.folder.path) + "/")
         if path.startswith(_SHARED_MEMORY):
             return path.startswith(_SEMAPHORES)
-        is_library = is_installed(path) or "/__pycache__/" in path or ".egg-info/" in path
+        is_library = is_installed(path) or ".egg-info/" in path or bool(_OF_LIBRARIES.search(path))
         return is_library or f"{path}/".startswith(self._left_out)
 
     def is_passed(self, path: str) -> bool:

@@ -2,20 +2,18 @@
 
 from __future__ import annotations
 
-import ctypes
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from enum import StrEnum
-from functools import wraps
 from importlib.machinery import PathFinder, SourceFileLoader
 from typing import Any, NamedTuple
 
 from slackwater.system import writes
 from slackwater.system.imports import after_import
+from slackwater.system.sources import away
 from slackwater.system.versions import is_installed
 
-_gate = ctypes.PyDLL(None)
 # They search the import path, or fetch a line for a warning.
 _IDLE_LOOKERS = {
     "linecache": ("", "updatecache", "checkcache"),
@@ -34,6 +32,7 @@ class Kind(StrEnum):
     OBJECT = "O"  # reads, finds or lists what is at this URL
     MAKES_OBJECT = "P"
     IMPORTS = "I"  # one of the user's own modules, by its top-level name
+    SUBMITS = "S"
     TOO_MANY = "T"
 
 
@@ -65,6 +64,7 @@ def listed() -> Iterator[list[Look]]:
             note(Kind.IMPORTS, loader.name.partition(".")[0])
         away(execute, is_library)(loader, module)
 
+    batches = writes.batches
     _noted.clear()
     tags.clear()
     page.looks.size, page.is_looking, is_on = 0, 1, True
@@ -77,22 +77,10 @@ def listed() -> Iterator[list[Look]]:
         entries = map(os.fsdecode, filter(None, dict.fromkeys(page.looks.listed())))
         found += (Look(Kind(each[0]), each[1:]) for each in entries if each[0] in "FRMH")
         found += _noted
+        if writes.batches > batches:
+            found.append(Look(Kind.SUBMITS, ""))
         if page.looks.size > len(page.looks.text):
             found.append(Look(Kind.TOO_MANY, ""))
-
-
-def away(function: Callable[..., Any], is_away: bool = True) -> Callable[..., Any]:
-    """The same, but its thread's looks at files are not listed."""
-
-    @wraps(function)
-    def call(*args: Any, **kwargs: Any) -> Any:
-        was = _gate.slackwater_look_away(is_away)
-        try:
-            return function(*args, **kwargs)
-        finally:
-            _gate.slackwater_look_away(was)
-
-    return call
 
 
 def install() -> None:

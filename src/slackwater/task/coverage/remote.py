@@ -50,7 +50,8 @@ def _note_on_s3(kind: Kind, path: str) -> None:
 
 
 def _note_call(operation: str, request: Any) -> None:
-    path = f"{request.get('Bucket')}/{request.get('Key') or request.get('Prefix') or ''}"
+    folder = (request.get("Prefix") or "").rpartition("/")[0]  # in which that may begin any name
+    path = f"{request.get('Bucket')}/{request.get('Key') or folder}"
     if source := request.get("CopySource"):
         _note_on_s3(
             Kind.OBJECT, source if type(source) is str else "{Bucket}/{Key}".format(**source)

@@ -23,6 +23,7 @@ class Watch:
     def __init__(self, setup: SetUp, scratch: str) -> None:
         self.has_served = False
         self._setup, self._scratch = setup, scratch
+        self._attributes = vars(worker.get_worker())
         self._has_attributes = False  # that tasks have given the worker
         setup.plugins.watching = self._setting_up
 
@@ -45,13 +46,13 @@ class Watch:
             with self._setting_up(session_of(order.key)):
                 return execute()
         self.has_served, code = True, self._setup.code
-        loads, attributes = code.on_disk.loads, len(names := vars(worker.get_worker()))
+        loads, attributes = code.on_disk.loads, len(self._attributes)
         if has_cover := order.payload.endswith(COVER_MARK):
             with self._check.listed() as found:
                 outcome = execute()
         else:
             outcome = execute()
-        self._has_attributes |= len(names) > attributes
+        self._has_attributes |= len(self._attributes) > attributes
         may_hold = self._has_attributes or code.has_imported
         if has_cover:
             uncovered = self._check.uncovered(order, found, may_hold)

@@ -15,12 +15,15 @@ from typing import Any
 from uuid import UUID
 
 from slackwater.config.limits import INLINE_BYTES
+from slackwater.system.sources import away
 
 MOST_ITEMS = 32  # of one value, however they are nested
 _SCALARS = {type(None), bool, int, float, date, datetime, Decimal, UUID}
 _NUMPY_SCALARS = {"bool", "int32", "int64", "uint64", "float32", "float64"}
 
 _Point = tuple[int, bytes, list[str]]  # the steps that are done, their result, and its files
+
+_exists = away(os.path.exists)
 
 
 class Progress:
@@ -44,7 +47,7 @@ class Progress:
         if type(value).__name__ != "ndarray" and (texts := _texts_in(value)) is not None:
             data = pickle.dumps(value)
             if len(data) <= INLINE_BYTES:
-                self._points.append((done, data, list(filter(os.path.exists, texts))))
+                self._points.append((done, data, list(filter(_exists, texts))))
 
     def encode(self) -> bytes:
         """The latest point that needs no file, and those after it, as far as they fit."""
