@@ -1,0 +1,29 @@
+# One version of a module that is not shipped
+
+## The problem
+
+Dask's worker imports a module once. Ours has many task processes, which come and go, and each
+imported the module from the disk. After an edit, one answer had rows from both versions, and
+`restart` did not help.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Raise in the client after a reload | It misses an edit with no reload, a module that only tasks import, and a script that is run again on a lasting cluster |
+| Keep the first version until `restart`, as Dask does | Two workers can still differ for good, and one client's `restart` must not end others' processes |
+| Ship the user's modules with every job | Exact, but it moves `__file__`, and gives each job processes of its own |
+| Replace a process whenever a file has changed | An edit then reaches a job that is under way |
+| **Run each module as it was at the task's submission** | Chosen |
+
+Each run carries its age, so no two machines' clocks are compared, except a file server's and its
+worker's. A worker keeps a copy of each version that it imports. A process looks at its modules' files
+only for a task that was submitted since its last look, and gives way to a new one if any differs.
+
+## Costs
+
+One number in each run, and one `stat` for each of the user's imported modules at each new
+submission. Two jobs that run different versions at once keep replacing each other's processes.
+
+It does not reach [a module that set-up imported](bugs/set-ups-module-keeps-its-old-version.md), or
+[a worker that first imports one after the edit](bugs/late-worker-imports-a-later-edit.md).
