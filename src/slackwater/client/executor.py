@@ -16,6 +16,7 @@ from dask.sizeof import sizeof
 from slackwater.client.futures import Future
 from slackwater.client.results import Deadline
 from slackwater.config.limits import MIB
+from slackwater.task.worker import seceded
 
 AHEAD_BYTES = 64 * MIB
 
@@ -25,9 +26,11 @@ Fetch = Callable[[Future[Any]], Any]
 
 
 class ClientExecutor(concurrent.futures.Executor):
+    """A task has no slot while it has unfinished calls, since its waits for them can't be seen."""
+
     def __init__(self, submit: Submit) -> None:
         self._submit = submit
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()  # a call of a closed client ends as it is watched
         # Not the client's thread for callbacks, since one of those may be waiting for a result.
         self._deliveries = concurrent.futures.ThreadPoolExecutor(1, "slackwater-executor")
         self._unfinished: set[Standard[Any]] = set()
@@ -56,10 +59,13 @@ class ClientExecutor(concurrent.futures.Executor):
             if self._shut_down:
                 raise RuntimeError("cannot schedule new futures after shutdown")
             remote = self._submit(fn, args, kwargs)
-            self._unfinished.add(standard)
-        deliver = partial(_deliver, standard, remote, fetch)
-        remote.watch(partial(remote.client.call_back, deliver, on=self._deliveries), tells=False)
-        standard.add_done_callback(partial(self._ended, remote))
+            away = contextlib.ExitStack()
+            standard.add_done_callback(partial(self._ended, remote, away))
+            away.enter_context(seceded())
+            deliver = partial(_deliver, standard, remote, fetch)
+            hand_over = partial(remote.client.call_back, deliver, on=self._deliveries)
+            remote.watch(hand_over, tells=False)
+            self._unfinished.add(standard)  # last, as after Ctrl-C nothing else might finish it
         return standard
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
@@ -72,9 +78,12 @@ class ClientExecutor(concurrent.futures.Executor):
         if wait:
             concurrent.futures.wait(unfinished)
 
-    def _ended(self, remote: Future[Any], standard: Standard[Any]) -> None:
+    def _ended(
+        self, remote: Future[Any], away: contextlib.ExitStack, standard: Standard[Any]
+    ) -> None:
         with self._lock:
             self._unfinished.discard(standard)
+        away.close()
         remote.release()  # which stops the task, unless an equal call shares it
         if standard.cancelled():
             standard.set_running_or_notify_cancel()

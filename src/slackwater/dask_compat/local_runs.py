@@ -22,7 +22,8 @@ def _start(original: Callable[..., Any], dsk: Any, *args: Any, **kwargs: Any) ->
     if any(isinstance(each, Remote) for each in values) or _has_futures(tasks):
         raise ValueError(
             "this collection is persisted on the cluster, so a local scheduler can't compute it. "
-            "Leave out `scheduler=`, or use the collection from before `persist`"
+            "If its client is closed, use the collection from before `persist`. "
+            "Otherwise leave out `scheduler=`"
         )
     return state
 

@@ -46,6 +46,8 @@ def _early_new(kind: Any, *fields: Any) -> Any:
     return tuple.__new__(kind, fields)
 
 
+_CACHED: Any = type(functools.lru_cache(abs))
+MENDED = type, functools.cached_property, _CACHED  # what `reduce` is for
 _EARLY = {"__hash__": _early_hash, "__setstate__": _early_setstate}
 
 
@@ -79,6 +81,9 @@ def reduce(usual: Callable[[Any], Any], value: Any) -> Any:
     if isinstance(value, functools.cached_property):
         state = {name: each for name, each in vars(value).items() if name != "lock"}
         return _empty_property, (type(value),), state
+    if isinstance(value, _CACHED) and _goes_by_value(value):
+        limits = value.cache_parameters()
+        return _with_empty_cache, (value.__wrapped__, limits["maxsize"], limits["typed"])
     reduced = usual(value)
     if not isinstance(value, type) or reduced is NotImplemented or len(reduced) < 3:
         return reduced
@@ -96,6 +101,20 @@ def reduce(usual: Callable[[Any], Any], value: Any) -> Any:
         names.append("__new__")
     made = (empty_class, (names, make, *arguments)) if names else (make, arguments)
     return *made, (attributes, slots), None, None, setter
+
+
+def _goes_by_value(cached: Any) -> bool:
+    """Whether a plain function would, in its place."""
+    import cloudpickle
+
+    name = getattr(cached, "__qualname__", "")
+    module = cloudpickle.cloudpickle._lookup_module_and_qualname(cached, name) if name else None
+    return module is None or cloudpickle.cloudpickle._is_registered_pickle_by_value(module[0])
+
+
+def _with_empty_cache(function: Callable[..., Any], size: int | None, typed: bool) -> Any:
+    """Stored values name this function."""
+    return functools.lru_cache(size, typed)(function)
 
 
 def _as_defined(

@@ -18,7 +18,7 @@ from slackwater.serialization import bytecode, canonical, classes, nans, native,
 # from such a folder still stores its result in that way.
 in_former_way = ContextVar("in_former_way", default=False)
 
-_DEFINITIONS = type, FunctionType, CodeType, functools.cached_property  # each is a case of its own
+_DEFINITIONS = FunctionType, CodeType, *classes.MENDED  # each is a case of its own
 
 
 class Output:
@@ -102,7 +102,7 @@ def cloud_pickler() -> Any:
             return self.output.reduce(value, self.reduce_as_usual)
 
         def reduce_as_usual(self, value: Any) -> Any:
-            if isinstance(value, type | functools.cached_property) and not in_former_way.get():
+            if isinstance(value, classes.MENDED) and not in_former_way.get():
                 return classes.reduce(super().reducer_override, value)
             return super().reducer_override(value)
 

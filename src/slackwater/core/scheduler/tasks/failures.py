@@ -66,7 +66,7 @@ def _may_run_again(task: Task, failure: Failure) -> bool:
     disputed = failure.cause in (Cause.DIVERGED, Cause.LOST) and (
         task.result.checksum < 0 or task.result.cancelled
     )
-    orphaned = failure.cause is Cause.LOST and failure.text == _ORPHANED
+    orphaned = failure.cause is Cause.LOST and failure.text.startswith(_ORPHANED)
     if failure.cause is Cause.CANCELLED or disputed or orphaned:
         return False
     return not (task.result.literal or ((task.is_once or task.in_gang) and task.made))
@@ -147,8 +147,9 @@ class Failures:
             self._enter_failed(task, failure)
 
     def orphan(self, task: Task) -> None:
-        """A new task names an input that has been forgotten."""
-        failure = Failure(Cause.LOST, _ORPHANED, task=task.name)
+        """A new task names an input that has been forgotten, or was never here."""
+        text = f"{_ORPHANED}, or is a future of another cluster, as after a second `Client()`"
+        failure = Failure(Cause.LOST, text, task=task.name)
         task.clear_payload()
         self._facts.record(task.result, Fact.FAILED, failure)
         if not self._cluster.recovering:
