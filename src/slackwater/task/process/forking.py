@@ -110,8 +110,7 @@ def note_own_files(spill_path: str) -> None:
 def foreign_pool() -> str:
     """The name of a native thread that a fork would wait for in vain, or "".
 
-    The pools that don't survive a fork (Rust's, gRPC's, XLA's) all name their threads. Those
-    that do (OpenBLAS's, Arrow's) leave them unnamed, but for a few.
+    The gate names each after its library, unless that is known to survive a fork (threads.c).
     """
     python = {thread.native_id for thread in threading.enumerate()}
     own = Path("/proc/self/comm").read_text().strip()

@@ -22,9 +22,9 @@
 #define QUIET_TICKS 20
 
 /* Parts of the names of the libraries that start their threads again in a fork, or have them ended
- * before it (see task/process/forking.py). libstdc++ starts Arrow's, in builds that don't include it. */
+ * before it (see task/process/forking.py). */
 static const char *const FORKABLE[] = {"libpython", "blas", "libgomp", "libomp", "libiomp",
-                                       "libarrow.", "libstdc++"};
+                                       "libarrow."};
 
 PER_THREAD int timer;
 static PER_THREAD clockid_t ticks_by; /* CLOCK_REALTIME, which is 0, if it has no timer */
@@ -135,9 +135,14 @@ static int find_library(struct dl_phdr_info *library, size_t size, void *given) 
 }
 
 /* The library that a thread's function is in, or NULL if a fork can do without the thread. */
-static const char *unforkable_origin(void *function) {
+static const char *unforkable_origin(void *function, void *argument) {
     struct origin origin = {(uintptr_t)function, NULL};
     dl_iterate_phdr(find_library, &origin); /* dladdr would wait for any dlopen that is under way */
+    /* libstdc++ starts every std::thread, with an object whose virtual table is the real owner's. */
+    if (origin.name && strstr(origin.name, "libstdc++") && argument) {
+        origin = (struct origin){*(uintptr_t *)argument, origin.name};
+        dl_iterate_phdr(find_library, &origin);
+    }
     if (!origin.name) return NULL;
     for (size_t i = 0; i < sizeof FORKABLE / sizeof *FORKABLE; i++)
         if (strstr(origin.name, FORKABLE[i])) return NULL;
@@ -150,7 +155,7 @@ EXPORT int pthread_create(pthread_t *thread, const pthread_attr_t *how, void *(*
     if (!start) return NEXT(pthread_create)(thread, how, function, argument);
     *start = (struct start){function, argument};
     char own_name[16];
-    const char *name = is_root ? unforkable_origin(function) : NULL;
+    const char *name = is_root ? unforkable_origin(function, argument) : NULL;
     if (name)
         prctl(PR_GET_NAME, own_name), prctl(PR_SET_NAME, name); /* for the thread to inherit */
     int error = NEXT(pthread_create)(thread, how, run_thread, start);
