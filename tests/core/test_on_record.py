@@ -123,7 +123,7 @@ def test_a_task_that_the_journal_lost_runs_once_however_late_its_client_is(optio
     assert [run.key for run in desk.heard("a", workers.Run)] == [key]
 
 
-def test_an_actors_call_is_told_before_its_end_is_on_record_and_still_runs_once():
+def test_an_actors_call_is_not_told_before_its_end_is_on_record_and_runs_once():
     desk, call = Desk(), clients.Options(once=True, is_call=True)
     desk.worker("a")
     client = desk.client(1)
@@ -134,7 +134,7 @@ def test_an_actors_call_is_told_before_its_end_is_on_record_and_still_runs_once(
     finish(desk, first)
     client.say(clients.Collect(1, [first]))
     desk.wait(1)
-    assert heard(client) == ([first], 1)
+    assert heard(client) == ([], 0)
     assert [run.key for run in desk.heard("a", workers.Run)] == [first]  # no start is on record
 
     lost = desk.restarted()

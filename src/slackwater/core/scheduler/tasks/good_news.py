@@ -7,7 +7,6 @@ from collections.abc import Callable, Sequence
 
 from slackwater.core.scheduler.accounts.jobs import is_running
 from slackwater.core.scheduler.base.chores import Chore, Chores
-from slackwater.core.scheduler.tasks.once import is_call
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Job, Result
 
@@ -30,10 +29,8 @@ class News:
     def add(self, results: Sequence[Result]) -> None:
         jobs, write = self.jobs, self.write
         for result in results:
-            if (task := result.task).options is not None and is_call(task):
-                continue
             jobs[result.group.job] = None
-            if (made_in := task.batch.made_in) > write:
+            if (made_in := result.task.batch.made_in) > write:
                 write = made_in
         self.write, self.count = write, self.count + len(results)
 
@@ -43,9 +40,6 @@ class GoodNews:
 
     A restart keeps a result that it can tell to be the original, whenever its client comes back.
     They wait for however long the journal fails, since a successor might run their tasks again.
-
-    An actor's call does not wait. The journal has its start, so it never runs again. Its worker
-    keeps the report until that is on record, and the actor would be lost with that worker.
     """
 
     def __init__(self, cluster: Cluster, chores: Chores) -> None:
