@@ -29,12 +29,12 @@ own relay for firewalls. That is not built.
 ## One write for a call
 
 A call waited for three of the journal's writes: of its submission, of its start, and of its end. Each sync took
-1.2 to 1.6 ms here. It now waits for one, which `strace` confirms (305 syncs for 300 calls).
+1.2 to 1.6 ms here. It was cut to one, which `strace` confirmed (305 syncs for 300 calls), and now waits for two.
 
 | Wait | Outcome |
 |---|---|
 | For its submission | Gone. It is in the same write as its start |
-| For its end | Gone. The worker keeps the report until it is on record, and losing that worker loses the actor. The end goes with the next write. A call that was told as finished can therefore raise `DataLost` if its value is first asked for after the scheduler and that worker have both been lost |
+| For its end | Dropped, and then put back. A call that was told as finished raised `DataLost` if the scheduler and its worker were lost before the next write. That costs about a millisecond a call |
 | For its start | Kept. The first guess was that a call which is never replayed needs none. But a restarted scheduler would not know a call that is running, and its client would send it again |
 
 | Median ms, in alternating blocks of 25 calls, at a load of 25 to 30 (three runs) | One at a time | Sent together |
@@ -49,6 +49,23 @@ before. Dropping only the wait for the end gave 9.6, 12.9 and 8.0, against 13.6,
 The goal of Dask's time is missed. With the state folder in memory a call still takes 4.3 ms. It uses 2.8 ms of CPU in
 the scheduler, 0.8 in the worker and 0.6 in the actor's process, spread over many small steps. So the direct link is
 what is left.
+
+## An actor's life is one task
+
+Calls are tasks, so each was followed by the tidying that keeps tasks apart. Tests found locks, loops, class attributes and
+settings lost that way, one by one. Now one flag, `worker.has_actor`, turns it all off. The cost is that a forgotten lock or
+alarm lasts as long as the actor, as in plain Python.
+
+- **The loop** runs in the main thread during an `async` call, and in another between calls. A thread of its own for good would
+  be simpler, but a SQLite connection from `__init__` could then not be used in an `async` method.
+- **Memory.** An idle process that asked for memory was ended, as a task's stray thread. One that keeps a result now waits
+  outside the line, so that it holds up no task. Waiting alone was not enough: a thread that filled the cap then stopped the
+  whole worker. So such a process is paged if the need is its own.
+- **The cap.** With no actor killed, three paged ones took a worker of 320 MiB to 334. Each was charged 22 MiB for page cache and
+  had 30. Another estimate at the end of a call gave 328, and a real count 322. The count missed the rest of each large page
+  at a map's ends. With both mended the peak is 291, and with only that one 330.
+- **Tied plugins.** Running the actor in a copy of the plugin's process, as scripts do, would silently lose the rows that it
+  gives the plugin. So it is refused.
 
 ## The rules in detail
 

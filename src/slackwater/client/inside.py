@@ -26,7 +26,8 @@ def lend_client(task: worker.Task) -> Client:
             return current  # type: ignore[no-any-return]
         access = task.ask_for_access()
         if _client is not None and not _serves(_client, access.token):
-            if not _client.link.session.holds.keys_by_id():  # or else its futures keep it open
+            # Its futures and its leases keep it open.
+            if not (_client.link.session.holds.keys_by_id() or locks.holds_any(_client)):
                 Connection.close(_client)  # which blocks, even in a coroutine
             _client = None
         if _client is None:

@@ -194,12 +194,17 @@ class LocalCluster:
             return set(map(self._start_worker, indexes))
 
     def scale(self, n: int) -> None:
-        """Starts or drains workers, and returns when there are `n`. It ends any `adapt`."""
+        """Starts or drains workers, and returns when there are `n`. It ends any `adapt`.
+
+        Only 0 ends actors. Any other number that would is refused.
+        """
         nodes.check_count(n)
         self._stop_adapting()
         present = self._names()
         if 0 < n < len(present):
-            present.sort(key=self._with_scripts().__contains__, reverse=True)
+            with_actors, with_scripts = self._in_use()
+            present.sort(key=lambda name: (name not in with_actors, name not in with_scripts))
+            spare_actors(with_actors.intersection(present[n:]))
         surplus = present[n:]
         self._supervisor.drain(surplus, signal.SIGUSR1)  # as no replacement is coming
         self._wait_until(
@@ -305,14 +310,16 @@ class LocalCluster:
             self._restart,
         )
 
-    def _with_scripts(self) -> set[str]:
-        """The workers that are running submitted scripts, as far as the scheduler will say."""
+    def _in_use(self) -> tuple[set[str], set[str]]:
+        """The workers with actors, and those with scripts, as far as the scheduler will say."""
         with (
             contextlib.suppress(OSError),
             Client(self, set_as_default=False, timeout=ASKING_SECONDS) as client,
         ):
-            return {each.worker for each in running_scripts(client, ASKING_SECONDS)}
-        return set()
+            with_scripts = {each.worker for each in running_scripts(client, ASKING_SECONDS)}
+            workers = client.session.ask("workers", {}, ASKING_SECONDS)
+            return {each["name"] for each in workers if each["actors"]}, with_scripts
+        return set(), set()
 
     def _wait_for(self, enough: Callable[[set[str]], bool], timeout: float | None) -> None:
         with Client(self, set_as_default=False) as client:
@@ -335,6 +342,15 @@ class LocalCluster:
             if timeout is not None and waited > timeout:
                 raise TimeoutError(f"waited {timeout:g} s for {what}")
             time.sleep(min(0.02 + waited / 20, 0.5))
+
+
+def spare_actors(doomed: set[str]) -> None:
+    """Takes the workers with actors that scaling would stop."""
+    if doomed:
+        raise RuntimeError(
+            f"that would stop the worker {min(doomed)}, and end its actor. "
+            "Release the actor first, or keep more workers"
+        )
 
 
 def _refuse_unsupported(arguments: dict[str, Any]) -> None:

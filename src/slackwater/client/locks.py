@@ -26,10 +26,17 @@ _held: dict[_Result, threading.Thread] = {}  # this process's leases, with those
 
 
 def release_abandoned() -> None:
-    """Ends the leases of this thread, and of those that have ended. Called as each task ends."""
-    for lease, thread in list(_held.items()):
+    """Ends the leases of this thread, and of those that have ended. Called as each task ends.
+
+    An actor's last until its process ends.
+    """
+    for lease, thread in () if worker.has_actor else list(_held.items()):
         if thread is threading.current_thread() or not thread.is_alive():
             _abandon(lease)
+
+
+def holds_any(client: Any) -> bool:
+    return any(lease.client is client for lease in list(_held))
 
 
 def _abandon(lease: _Result) -> None:

@@ -19,7 +19,7 @@ from slackwater import unsupported
 from slackwater.client.arguments import Timeout, seconds
 from slackwater.client.client import Client
 from slackwater.client.errors import complain_of_losses
-from slackwater.client.local_cluster import ASKING_SECONDS, LocalCluster
+from slackwater.client.local_cluster import ASKING_SECONDS, LocalCluster, spare_actors
 from slackwater.deploy import nodes
 from slackwater.deploy.adaptive import Adaptive, Workers
 from slackwater.deploy.dask_settings import with_dask_settings
@@ -112,7 +112,11 @@ class SLURMCluster(LocalCluster):
         try:
             workers = self._review()
             if count < len(self.workers):
-                self._jobs.dismiss(self._jobs.surplus(count, workers, self._with_scripts()))
+                with_actors, with_scripts = self._in_use()
+                surplus = self._jobs.surplus(count, workers, with_scripts)
+                if count:
+                    spare_actors(with_actors & {name for job in surplus for name in job.workers})
+                self._jobs.dismiss(surplus)
             self._jobs.forgive()
             self._jobs.grow_to(count, lambda: True)
         finally:

@@ -16,6 +16,10 @@ log = logging.getLogger(__name__)
 Workers = list[dict[str, Any]]  # as in `status`
 
 
+def is_idle(worker: dict[str, Any]) -> bool:
+    return not (worker["tasks"] or worker["actors"])
+
+
 class Launcher(Protocol):
     def review(self, workers: Workers, /) -> Collection[str]:
         """Is shown the scheduler's workers. Returns the names of its own, joined or not."""
@@ -40,7 +44,7 @@ class LocalLauncher:
             self._grow(lacking)
 
     def shrink_to(self, count: int, workers: Workers) -> list[str]:
-        idle = [worker for worker in workers if not worker["tasks"]]
+        idle = [worker for worker in workers if is_idle(worker)]
         idle.sort(key=lambda worker: worker["in_memory"] + worker["on_disk"])
         return [worker["name"] for worker in idle[: max(len(workers) - count, 0)]]
 

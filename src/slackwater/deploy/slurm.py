@@ -14,7 +14,7 @@ from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
 from math import ceil
 
-from slackwater.deploy.adaptive import Workers
+from slackwater.deploy.adaptive import Workers, is_idle
 from slackwater.deploy.janitor import TEARDOWN_SECONDS
 from slackwater.deploy.jobqueue import JobScript
 from slackwater.deploy.nodes import EXIT_SECONDS
@@ -70,7 +70,7 @@ class Jobs:
     def shrink_to(self, count: int, workers: Workers) -> list[str]:
         surplus = self.surplus(count, workers)
         self.dismiss([job for job in surplus if not job.has_joined])
-        idle = {each["name"] for each in workers if not each["tasks"]}
+        idle = {each["name"] for each in workers if is_idle(each)}
         busy = {each["name"] for each in workers} - idle
         leaving = (job for job in surplus if busy.isdisjoint(job.workers))
         return [name for job in leaving for name in job.workers if name in idle]
@@ -87,11 +87,12 @@ class Jobs:
         """Those that `count` workers do without: the queued, then the idlest and emptiest."""
         by_name = {each["name"]: each for each in workers}
 
-        def worth(job: Job) -> tuple[bool, bool, bool, int]:
+        def worth(job: Job) -> tuple[bool, bool, bool, bool, int]:
             own = [by_name[name] for name in job.workers if name in by_name]
             held = sum(each["in_memory"] + each["on_disk"] for each in own)
             is_dear = any(name in dear for name in job.workers)
-            return bool(own), is_dear, any(each["tasks"] for each in own), held
+            has_actor = any(each["actors"] for each in own)
+            return bool(own), has_actor, is_dear, any(each["tasks"] for each in own), held
 
         return sorted(self.staying(), key=worth, reverse=True)[
             ceil(count / self._script.processes) :

@@ -60,6 +60,7 @@ class WorkerView(Struct):
     environment: str = ""  # its id
     packed: int = 0  # the plain size of the results that are packed in its memory
     zone: str = ""
+    actors: int = 0
 
 
 class LostWorker(Struct):

@@ -1,6 +1,7 @@
 """The tasks that make an actor and call it. Stored tasks name these functions.
 
-An actor is a result that stays in its process: see `staying`.
+An actor is a result that stays in its process: see `staying`. To that process its whole life is
+one task, so what a call leaves is there for the next: see `worker.has_actor`.
 """
 
 from __future__ import annotations
@@ -11,13 +12,18 @@ from typing import Any, NoReturn
 
 from slackwater.serialization import pack_exception
 from slackwater.serialization.canonical import Call
-from slackwater.task import staying
-from slackwater.task.process.loops import awaited
+from slackwater.task import staying, worker
+from slackwater.task.process.loops import Loop
+
+_TIED = (
+    "an actor needs a process of its own, but a plugin with a teardown, a thread or a connection "
+    "has all tasks share one. Declare that plugin's `scope`"
+)
 
 
 class Home:
     def __init__(self, instance: object) -> None:
-        self.instance = instance
+        self.instance, self.loop = instance, Loop()
 
     def __reduce__(self) -> NoReturn:
         raise TypeError("it is an actor")
@@ -25,7 +31,11 @@ class Home:
 
 def make(_: bytes, kind: Callable[..., object], /, *args: Any, **kwargs: Any) -> Home:
     """The first argument is random, so that no other task is ever taken for this one."""
-    return Home(kind(*args, **kwargs))
+    if worker.task is not None and worker.task.is_tied:
+        raise RuntimeError(_TIED)
+    home = Home(kind(*args, **kwargs))
+    worker.has_actor = True
+    return home
 
 
 def handle(home: Home, key: Hashable, id: int) -> Call:
@@ -47,6 +57,6 @@ def call(home: Home, _: object, name: str, is_method: bool, /, *args: Any, **kwa
             each.takers.clear()  # no call is run twice, and there may be millions
     try:
         found = getattr(home.instance, name)
-        return awaited(found(*args, **kwargs)) if is_method else found, None
+        return home.loop.run(found(*args, **kwargs)) if is_method else found, None
     except BaseException as error:  # such as CancelledError, which must not fail the later calls
         return None, (pack_exception(error), repr(error))

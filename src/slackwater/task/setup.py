@@ -103,9 +103,11 @@ class SetUp:
         """False if a repeat has left this process half set up, and a new fork would be whole."""
         global _refusal
         self._worker.describe(context.identity)
-        self.variables.lift()
         kit, kit_path = self.code.kit_of(context.code)
-        outdated = self.variables.outdated_by(kit)
+        outdated: dict[str, str] = {}
+        if not current_worker.has_actor:  # which keeps the variables that it was made with
+            self.variables.lift()
+            outdated = self.variables.outdated_by(kit)
         installed = (each for each in outdated.items() if not self.code.has(each[0]))
         self._clash = next((_CLASH.format(*each) for each in installed), "")
         self._hidden, _refusal = [], ""
@@ -130,7 +132,7 @@ class SetUp:
                 self._environment_before.pop(name, None)
             else:
                 os.environb[name] = self._environment_before[name] = value
-        if self.plugins.serves_tasks:
+        if self.plugins.serves_tasks and not current_worker.has_actor:
             self.variables.apply(kit, kit_path, self.code.own_path)
         self.context = context
         program.keep_class_attributes()

@@ -131,6 +131,7 @@ class Task:
         self.key = link.task or 0
         self.taken: set[int] = set()  # its inputs that stay in this process, once they are loaded
         self.has_elders = False  # see Execute
+        self.is_tied = False  # it runs in the one process that a tied plugin gives all tasks
         self.access: Access | None = None
         self.at_end: list[Callable[[], object]] = []
         self.let_go: Callable[[], object] | None = None  # of its inputs, once it has loaded all
@@ -225,6 +226,7 @@ _WORTH_SHARING = ("slackwater.client", "distributed")  # every task that waits i
 folder = SimpleNamespace(path="")  # the local directory
 current: Worker | None = None  # set only in task processes
 task: Task | None = None
+has_actor = False  # this process is an actor's, so nothing is tidied between its tasks
 
 
 @contextlib.contextmanager

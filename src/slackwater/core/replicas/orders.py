@@ -181,6 +181,9 @@ class Orders:
             elif cluster.now > writable_at + ORDER_SECONDS:
                 raise OrderFailed(f"{alive[0].name} can't retire yet: {cluster.history.error}")
             if kept := next((each for each in alive if not each.retiring), None):
+                if actors := cluster.actors_on(kept):
+                    why = f"{actors[0].name} is an actor, so it can't leave {kept.name}"
+                    raise OrderFailed(f"{why}: release it first")
                 if fixed := next((r for r in kept.held.values() if r.stays), None):
                     why = f"{fixed.name} can't be pickled, so it can't leave {kept.name}"
                     raise OrderFailed(f"{why}: release it first")
@@ -344,6 +347,8 @@ class Orders:
         return [*islice(held, ORDERED_AT_ONCE), *islice(held, start, start + ORDERED_AT_ONCE)]
 
     def _is_stuck(self, worker: Worker) -> bool:
+        if self._cluster.actors_on(worker):  # whose calls would pass for progress
+            return True
         now = self._membership.listening
         left, since = self._progress.get(worker, (None, now))
         # A task that has seceded may wait for others, which must have somewhere else to run.

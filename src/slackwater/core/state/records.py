@@ -190,6 +190,11 @@ class Task:
         return (options := self.options) is not None and (options.writes or options.once)
 
     @property
+    def is_actor(self) -> bool:
+        """Whether it makes one."""
+        return self.options is not None and self.options.alone
+
+    @property
     def in_gang(self) -> bool:
         return self.options is not None and self.options.gang is not None
 

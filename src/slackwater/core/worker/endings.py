@@ -271,8 +271,10 @@ class Endings:
             self.end(task, Failure(Cause.NO_ROOM, f"its batches must go to disk, and {AT_LIMIT}"))
 
     def paged(self, slot: Process, paged: Paged) -> None:
-        if slot.pager and slot.task and (obstacle := self.paging.note(slot, paged)):
-            self._cannot_page(slot, slot.task, obstacle)
+        if slot.pager and not slot.is_ending and (obstacle := self.paging.note(slot, paged)):
+            if slot.task:
+                return self._cannot_page(slot, slot.task, obstacle)
+            self._slots.end(slot)
 
     def _cannot_page(self, slot: Process, task: Task, obstacle: str) -> None:
         assert slot.pager is not None

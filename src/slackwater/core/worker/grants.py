@@ -22,6 +22,7 @@ DISK_ROUND_TRIP_RATE = 512 << 20  # bytes a second, to write a result and read i
 LEAST_WAIT_SECONDS, MOST_WAIT_SECONDS = 6.0, 15.0
 DEAR_SECONDS = 60.0  # a task that can't start again is paged, sooner than oust one so much older
 SHRINKING_SECONDS = 2.0  # in which the worker itself gives back what it has freed
+ASIDE_SECONDS = 2.0  # before memory is again freed for an idle process that could not have any
 HEADROOM = 1 / 3  # of its growth so far, that is left for a task that is still growing
 MOST_FORESEEN = 8  # or up to this many times that growth, if a similar task has needed so much
 
@@ -101,6 +102,10 @@ class Grants:
             task = slot.task
             if slot.request is not None and slot in self._slots.parents:
                 self._pay_for_forks(slot, slot.request)
+            if slot.request is not None and task is None and store.now < slot.aside_until:
+                slot.waiting_since = slot.stuck_since = None
+                self._grant(slot, slot.request)
+                continue
             staged = task is not None and task.losses_when_staged == store.losses
             if task and staged and task.has_inputs(store):
                 self._serve_inputs(slot, task)  # before anyone can push them out again
@@ -179,7 +184,7 @@ class Grants:
                 self._tighten(slot)
                 return When.NOW
             if slot.task is None and slot.is_idle:  # a thread that outlived its task
-                self._slots.end(slot)
+                self._turn_away(slot)
                 return When.NOW
         return when
 
@@ -301,10 +306,23 @@ class Grants:
     def _refuse(self, slot: Process, size: int) -> None:
         if slot.request is not None and not slot.denied:
             self._tighten(slot)
+        elif slot.task is None and self._endings.paging.may_begin(slot):
+            self._endings.paging.begin(slot)
         elif slot.task is None:
-            self._slots.end(slot)
+            self._turn_away(slot)
         else:
             self._endings.cannot_fit(slot, size)
+
+    def _turn_away(self, slot: Process) -> None:
+        """It has no task. One that keeps an actor, or the like, waits outside the line instead.
+
+        Its next task is paged if need be. But it takes none while it is stuck in an order.
+        """
+        may_go_on = slot.is_idle or any(each.task for each in self._slots.everyone)
+        if slot.kept and may_go_on:
+            slot.aside_until = self._store.now + ASIDE_SECONDS
+        else:
+            self._slots.end(slot)
 
     def _break_deadlock(self, line: list[Process], victim: Process | None) -> None:
         """Nothing more can be freed. With no victim, the only running task does not fit."""
@@ -314,7 +332,7 @@ class Grants:
         elif victim is None:
             self._refuse(line[0], line[0].request.wanted if line[0].request else 0)
         elif victim.task is None:
-            self._slots.end(victim)
+            self._turn_away(victim)
         else:
             if request := line[0].request:  # or else the victim might start again in that room
                 line[0].expected = max(line[0].expected, request.wanted)

@@ -69,9 +69,13 @@ class Paging:
         return sum(each.pager.latest.on_disk for each in self._pagers if each.pager)
 
     def may_begin(self, slot: Process) -> bool:
-        """Set-up is never paged, as every later process would inherit that."""
+        """Set-up is never paged, as every later process would inherit that.
+
+        One with no task is, if it keeps an actor or the like, until its next task ends.
+        """
         task, disk = slot.task, self._store.disk
-        if task is None or task.run.sets_up or slot.pager or slot not in self._slots.all:
+        is_of_use = not task.run.sets_up if task else slot.kept
+        if not is_of_use or slot.pager or slot not in self._slots.all:
             return False
         if slot.request and slot.request.unpageable > self._ledger.usable * 7 // 8 - LEAST_WINDOW:
             return False
@@ -98,7 +102,7 @@ class Paging:
         self._pagers = [each for each in self._pagers if each.pager and each in self._slots.all]
         slots = self._slots
         has_others = slots.queue or any(each.task and not _waits(each) for each in slots.all)
-        running = [e for e in self._pagers if not (_waits(e) and has_others)]
+        running = [e for e in self._pagers if e.task and not (_waits(e) and has_others)]
         share = self._room(running) // max(len(running), 1)
         for slot in self._pagers:
             slot.expected = self._ledger.usable if slot in running else LEAST_WINDOW
@@ -112,7 +116,7 @@ class Paging:
             if each.pager:
                 taken += LEAST_WINDOW * (each not in running)
             else:  # one that can start again later is left to wait
-                is_tied = each.task and each.task.is_tied
+                is_tied = each.task.is_tied if each.task else bool(each.kept)
                 taken += each.request.wanted if is_tied and each.request else each.allowance
         return ledger.usable - taken
 

@@ -74,3 +74,7 @@ class Allowance:
     def rest(self, *, task_has_ended: bool) -> None:
         """Must come before each message that lets the worker lower the limit."""
         _gate.slackwater_rest(task_has_ended)
+
+    def count_paged_in(self) -> None:
+        """The estimate from faults misses some, which would add up over idle processes."""
+        _gate.slackwater_count_paged_in()

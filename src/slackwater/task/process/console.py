@@ -12,6 +12,7 @@ from typing import Any
 
 from slackwater.config.limits import KIB
 from slackwater.protocol.base import Output
+from slackwater.task import worker
 from slackwater.task.link import Link
 
 MAX_TASK_BYTES = 256 * KIB
@@ -36,7 +37,8 @@ class Console:
     def begin_task(self) -> None:
         if sys.stdout is not self._files[0] or sys.stderr is not self._files[1]:
             self._take_back()
-        warnings.showwarning = self._warn
+        if not worker.has_actor:
+            warnings.showwarning = self._warn
         self._bytes = self._messages = 0
 
     def end_task(self, left_traces: bool) -> None:
@@ -57,6 +59,8 @@ class Console:
 
     def _take_back(self) -> None:
         """User code may have wrapped, detached or closed the streams and their descriptors."""
+        if worker.has_actor:
+            return
         for at, name in enumerate(("stdout", "stderr")):
             stream: Any = getattr(sys, name, None)
             if stream is not self._files[at]:

@@ -9,6 +9,7 @@ import sys
 from contextvars import copy_context
 from operator import attrgetter
 
+from slackwater.task import worker
 from slackwater.task.process.options import DaskOptions, PandasOptions
 
 _NUMPY_DEFAULTS = {"divide": "warn", "over": "warn", "under": "ignore", "invalid": "warn"}
@@ -28,7 +29,8 @@ class Settings:
         self._seen = self._read()
 
     def obstacle(self, session: int) -> str:
-        return "" if self._session in (None, session) else _FOREIGN
+        """An actor's settings are its own, whoever calls it."""
+        return "" if worker.has_actor or self._session in (None, session) else _FOREIGN
 
     def after_set_up(self) -> None:
         """What that has changed holds for all."""
@@ -36,6 +38,8 @@ class Settings:
 
     def have_changed(self, session: int) -> bool:
         """After a task."""
+        if worker.has_actor:
+            return False
         before, self._seen = self._seen, self._read()
         if (have_changed := before != self._seen) and self._session is None:
             self._session = session

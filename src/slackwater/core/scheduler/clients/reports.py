@@ -328,6 +328,7 @@ class Reports:
             environment=worker.environment,
             packed=health.packed,
             zone=worker.zone,
+            actors=len(self._cluster.actors_on(worker)),
         )
 
     @staticmethod

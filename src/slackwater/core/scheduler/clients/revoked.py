@@ -37,10 +37,7 @@ class RevokedWork:
 
     def _end_actors(self, sessions: set[Session]) -> None:
         """Whoever holds one, it is a process that goes on running that user's code."""
-        alone = [
-            each for each in self._cluster.tasks.values() if each.options and each.options.alone
-        ]
-        for task in alone:
+        for task in [each for each in self._cluster.tasks.values() if each.is_actor]:
             if task.group.session in sessions:
                 self._cancel(task.result)
 

@@ -8,6 +8,7 @@ from math import ceil
 from slackwater.config.limits import SLOTS
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Task, Worker
+from slackwater.protocol.base import Cause, Failure
 
 
 def resources_of(task: Task) -> dict[str, float]:
@@ -25,6 +26,11 @@ def keepers(task: Task) -> set[Worker]:
     return {worker for dep in task.deps if dep.stays for worker in dep.holders or ()}
 
 
+def is_open_to(task: Task, worker: Worker) -> bool:
+    """One that keeps an input is the only choice, and can't retire until the input is used."""
+    return worker.open or (worker in keepers(task) and not worker.health.paused)
+
+
 def is_alike(task: Task, worker: Worker) -> bool:
     return worker.environment is task.group.session.environment
 
@@ -34,6 +40,18 @@ def eligible(cluster: Cluster, task: Task, worker: Worker) -> bool:
     if (names := tied_to(task)) and worker not in cluster.find_workers(names):
         return False
     return _is_equipped(cluster, task, worker)
+
+
+def misplacement(cluster: Cluster, task: Task) -> Failure | None:
+    """Why it can never run, if inputs that can't move are where it may not go."""
+    homes = keepers(task)
+    if all(eligible(cluster, task, each) for each in homes):
+        return None
+    names = " and ".join(sorted(worker.name for worker in homes))
+    text = f"can't run where its inputs are: they can't be pickled, so they stay on {names}"
+    if all(is_alike(task, each) for each in homes):
+        return Failure(Cause.REFUSED, text)
+    return Failure(Cause.UNLIKE, f"{text}, whose environment is not this client's")
 
 
 def candidates(cluster: Cluster, task: Task) -> Iterator[Worker]:

@@ -19,6 +19,7 @@ from slackwater.core.scheduler.placement.constraints import (
     eligible,
     has_resources,
     is_alike,
+    is_open_to,
     keepers,
     preferred,
     resources_of,
@@ -336,9 +337,7 @@ class Reservations:
             others = (each for each in candidates(cluster, task) if each.worth_waiting_for)
             if not all(avoids(cluster, task, each) for each in others):
                 return False
-        # One that keeps an input is the only choice, and can't retire until the input is used.
-        is_open = worker.open or (worker in keepers(task) and not worker.health.paused)
-        is_open = is_open or self.is_last_work(task, worker)
+        is_open = is_open_to(task, worker) or self.is_last_work(task, worker)
         in_slots = sum(each.key in worker.assigned for each in self._by_worker.get(worker, ()))
         is_able = is_open and in_slots < RESERVED_A_SLOT * worker.slots and self.fits(task, worker)
         return is_able and self._placement[worker.environment].awards.admits(task, worker)

@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterable
 
 from slackwater.core.scheduler.base import chores
 from slackwater.core.scheduler.base.chores import Chore, consume, some_of
-from slackwater.core.scheduler.placement.constraints import keepers, tied_to
+from slackwater.core.scheduler.placement.constraints import misplacement
 from slackwater.core.scheduler.tasks.failures import Failures
 from slackwater.core.scheduler.tasks.forgetting import Forgetting
 from slackwater.core.scheduler.tasks.once import is_call
@@ -420,14 +420,11 @@ class Lifecycle:
         self._failures.fail(task, Failure(Cause.REFUSED, text))
 
     def _reserve(self, task: Task) -> None:
-        homes, allowed = keepers(task), self._cluster.find_workers(tied_to(task))
         if task.in_gang and task.made:
             text = "was lost, and is a rank that can't be run again without the others"
             self._failures.fail(task, Failure(Cause.LOST, text))
-        elif len(homes) > 1 or (homes and tied_to(task) and homes.isdisjoint(allowed)):
-            names = " and ".join(sorted(worker.name for worker in homes))
-            text = f"can't run where its inputs are: they can't be pickled, so they stay on {names}"
-            self._failures.fail(task, Failure(Cause.REFUSED, text))
+        elif failure := misplacement(self._cluster, task):
+            self._failures.fail(task, failure)
         else:
             self._states.reserve(task)
 

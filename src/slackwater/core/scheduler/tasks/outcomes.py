@@ -11,7 +11,7 @@ from slackwater.config.limits import MOST_CRASHES
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.manager import Manager
 from slackwater.core.scheduler.placement import Assignment, rooms
-from slackwater.core.scheduler.placement.constraints import candidates, eligible
+from slackwater.core.scheduler.placement.constraints import candidates, eligible, is_open_to
 from slackwater.core.scheduler.tasks.capacity import Capacity
 from slackwater.core.scheduler.tasks.draws import Draws
 from slackwater.core.scheduler.tasks.exchanges import with_skew_named
@@ -138,11 +138,8 @@ class Outcomes:
         worker = task.worker
         if not (worker and (attempt := worker.runs.get(task.key)) and attempt.number == number):
             return
-        if (
-            run := (worker.open or worker.health.draining)  # see LastWork
-            and task.needed
-            and run_of(task, number, urgent, self._cluster, False)
-        ):
+        takes_it = is_open_to(task, worker) or worker.health.draining  # see LastWork
+        if run := takes_it and task.needed and run_of(task, number, urgent, self._cluster, False):
             attempt.stage = ON_SENDING[attempt.stage]
             if task.is_once:
                 self._states.strays.leases.anticipate(worker)

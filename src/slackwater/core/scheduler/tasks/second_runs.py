@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable
 
 from slackwater.core.scheduler.base import chores
-from slackwater.core.scheduler.placement.constraints import candidates
+from slackwater.core.scheduler.placement.constraints import is_alike
 from slackwater.core.scheduler.tasks.absences import THE_STORE
 from slackwater.core.scheduler.tasks.descent import is_for_its_only_taker, too_late
 from slackwater.core.scheduler.tasks.failures import Failures
@@ -19,7 +19,16 @@ from slackwater.core.scheduler.tasks.traces import fence_of, fenced_submitter, s
 from slackwater.core.scheduler.tasks.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Trace
-from slackwater.core.state.records import QUEUED, RUNNING, WAITING, Group, Task, Wait, Worker
+from slackwater.core.state.records import (
+    QUEUED,
+    RESERVING,
+    RUNNING,
+    WAITING,
+    Group,
+    Task,
+    Wait,
+    Worker,
+)
 from slackwater.protocol.base import Cause, Failure, Fence, Output
 from slackwater.protocol.tasks import Done, Returned
 
@@ -57,13 +66,19 @@ class SecondRuns:
         self._unreviewed = keys = self._unreviewed or [*cluster.begun, *cluster.remaking]
         some = [keys.pop() for _ in keys[: chores.TASKS_AT_ONCE]]
         for task in filter(None, map(cluster.tasks.get, some)):
-            if task.state == QUEUED and task.is_once and self._objection(task):
-                worker = next((each for each in candidates(cluster, task) if each.open), None)
-                if worker is not None:
-                    self.admits(task, worker)
+            is_ready = task.state == QUEUED or (task.state == RESERVING and not task.in_gang)
+            if is_ready and task.is_once and self._objection(task) and self._is_past_hope(task):
+                self.admits(task, None)
 
-    def admits(self, task: Task, worker: Worker) -> bool:
-        """Whether a queued task may be sent to this worker. If not, it has been dealt with."""
+    def _is_past_hope(self, task: Task) -> bool:
+        """While no worker is up, any may bring its result back from disk. None brings an actor."""
+        cluster = self._cluster
+        if task.is_actor and not cluster.recovering:
+            return True
+        return any(each.open and is_alike(task, each) for each in cluster.workers.values())
+
+    def admits(self, task: Task, worker: Worker | None) -> bool:
+        """Whether a ready task may be sent to this worker. If not, it has been dealt with."""
         cluster, reruns = self._cluster, self._reruns
         self._states.waits.add_if_inherited(task.key)
         if task.made:
@@ -71,12 +86,12 @@ class SecondRuns:
         # While its earlier run may yet go on, that needs its children.
         if task.key in cluster.offspring and task.key not in cluster.waits:
             self.offspring.stop(task)
-        if task.state != QUEUED:
+        if task.state not in (QUEUED, RESERVING):
             return False
         self.restored.hold_back(task)
         if task.key not in cluster.waits and reruns.puts_off(task):
             self._states.waits.add(task.key, Wait.NEEDLESS)
-        is_at_hand = task.key in worker.held or reruns.has_original(task)
+        is_at_hand = (worker is not None and task.key in worker.held) or reruns.has_original(task)
         if not is_at_hand and self._may_soon_be_saved(task):
             self._states.waits.rest(task)
         if task.key in cluster.waits:

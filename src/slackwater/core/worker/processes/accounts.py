@@ -61,6 +61,7 @@ class Account:
     waiting_since: float | None = None  # for memory, inputs or room for a result
     stuck_since: float | None = None  # as the first in line, for tasks to end, with no grant
     in_vain_since: float = float("-inf")  # the start of its last wait that ran out
+    aside_until: float = float("-inf")  # with no task, it holds up no other until then
     denied: bool = False  # it has been told that there is no more
     pager: Pager | None = None
     borrowed_disk: int = 0  # for its running task's own files

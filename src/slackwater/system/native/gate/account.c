@@ -331,6 +331,15 @@ void settle(int64_t allocated, int64_t coming) {
 
 EXPORT void slackwater_settle(void) { settle(0, 0); }
 
+/* Counts what the kernel has of its page files, and waits for room for that. */
+EXPORT void slackwater_count_paged_in(void) {
+    inside = 1;
+    pthread_mutex_lock(&lock);
+    if (join()) page_out(me, INT64_MAX, 0);
+    await_room(0, 0);
+    inside = 0;
+}
+
 /* All busy threads tick at once, and would sleep on the lock in turn. So one measures for all. */
 void on_tick(int number) {
     obey_lease(number);

@@ -227,8 +227,17 @@ static int64_t in_memory(struct map map) {
     return total;
 }
 
+static char *counted_to; /* the end of the last map that was counted, or of the large page there */
+
+static int has_large_page(char *at) { return granule == UNIT && in_memory((struct map){at, at + getpagesize()}); }
+
+/* A large page at either end of a map is in memory whole. */
 static void count_pages(struct map map) {
-    if (map.kind >= SHARED) counted += in_memory(map);
+    if (map.kind < SHARED || (map.start = MAX(map.start, counted_to)) >= map.end) return;
+    counted += in_memory(map);
+    if (has_large_page(map.start)) counted += MIN((int64_t)((uintptr_t)map.start % UNIT), map.start - counted_to);
+    counted_to = map.end + (has_large_page(map.end - getpagesize()) ? -(uintptr_t)map.end % UNIT : 0);
+    counted += counted_to - map.end;
 }
 
 static int64_t in_heap;
@@ -305,7 +314,7 @@ static void move_all(void) {
     syscall(SYS_close, pagemap);
     if (frozen_count == MOST_FROZEN)
         for (inherited_count = 0; frozen_count;) syscall(SYS_close, frozen[--frozen_count]);
-    counted = 0;
+    counted = 0, counted_to = NULL;
     if (spared >= 0) each_map((char *)(spared * ZONE), (char *)((spared + 1) * ZONE), count_pages);
     reported = counted, spared = -1;
 }
@@ -322,7 +331,7 @@ int page_out(struct member *me, int64_t least, int64_t kept) {
     if (!forking && !error) {
         if (file >= 0) punch_gaps();
         drop_frozen();
-        counted = 0, every_map(count_pages);
+        counted = 0, counted_to = NULL, every_map(count_pages);
         if (frozen_count) reported = counted; /* some of which its relatives have read */
         report(counted);
         moves = page->window && (counted >= least || granule != page->granule);
