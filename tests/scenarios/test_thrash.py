@@ -8,7 +8,7 @@ from scenarios.stage import Stage, make, on
 
 from benchmarks.compare.workloads.replicas import farthest_next_use_bytes
 from benchmarks.thrash import Tables
-from simulator import workloads
+from simulator import shapes, workloads
 from slackwater.config.limits import MIB
 from slackwater.policy import Add, Policy
 
@@ -112,3 +112,23 @@ def test_users_settle_on_workers_and_still_get_their_shares(tables):
 def test_one_job_settles_though_it_has_more_sets_of_hot_inputs_than_are_compared():
     figures = Tables((16,) * 10, 8, 40.0, mixed=True, pairs=True).run()
     assert figures.refetched < 0.1 * figures.copied
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/several-hot-tables-are-reloaded.md"
+)
+def test_models_that_do_not_fit_together_are_each_loaded_a_few_times():
+    stage = Stage(4)
+
+    def program(client):
+        models = yield from workloads.persist(
+            client, [client.task("fit", size=40 * MIB) for _ in range(7)]
+        )
+        scores = []
+        for _ in range(200):
+            part = client.task("part", size=MIB // 2, seconds=0.005)
+            scores += [client.task("score", [part, each], seconds=0.02) for each in models]
+        yield from shapes.finish(client, scores)
+
+    stage.play(program)
+    assert stage.totals.bytes_copied + stage.totals.bytes_read_back < 5 * 4 * 7 * 40 * MIB
