@@ -33,6 +33,8 @@ def main(argv: Sequence[str] | None = None) -> int:
     arguments = list(sys.argv[1:] if argv is None else argv)
     # A shell starts background jobs with SIGINT ignored, and we are stopped by it.
     signal.signal(signal.SIGINT, signal.default_int_handler)
+    if os.getpid() == 1:  # as in a container, where a signal with no handler is dropped
+        signal.signal(signal.SIGTERM, lambda number, _: os._exit(128 + number))
     if isinstance(sys.stdout, io.TextIOWrapper):  # others' text may not be in its encoding
         sys.stdout.reconfigure(errors="backslashreplace")
     outcome_file, is_server = None, False

@@ -79,8 +79,9 @@ def _storage(status: Status) -> list[str]:
         )
     if storage.suspended:
         found.append(
-            f"The restored state folder refuses {count_text(storage.suspended, 'token')}. Revoke "
-            "any that were revoked since its backup, and run `slackwater user trust`."
+            f"The restored state folder refuses {count_text(storage.suspended, 'token')}. Repeat "
+            "any `user revoke` or `environment` command from after its backup, and run "
+            "`slackwater user trust`."
         )
     if keeping := [worker.unclaimed for worker in status.workers if worker.unclaimed]:
         found.append(

@@ -64,7 +64,7 @@ class Links:
         self._engine = engine
         self._durable = durable
         self._names = names
-        engine.second_runs.restored.note = names.note_restore
+        engine.second_runs.restored.note = self._note_restore
         self._clients = clients
         self._coordination = coordination
         self._link_of: dict[Worker | Session, Link] = {}
@@ -74,6 +74,10 @@ class Links:
         self._replaced = False
         self._joining: Worker | None = None
         self._queued: dict[Link, None] = {}  # behind that one
+
+    def _note_restore(self) -> None:
+        self._names.note_restore()
+        self._clients.note_restore()
 
     def workers_spoke(self, spoke: list[tuple[Link, list[workers.FromWorker]]]) -> None:
         for link, messages in spoke:

@@ -272,6 +272,7 @@ class StoredFolder(Struct, array_like=True):
     stamps: Stamps = field(default_factory=Stamps)
     doubted: list[int] = field(default_factory=list)  # instances from before a known restore
     suspended: frozenset[int] = frozenset()  # tickets that may have been revoked since its backup
+    awaits_trust: bool = False  # its environments' lists are old, so no worker can end that
 
 
 class StoredAccount(Struct, array_like=True):

@@ -13,6 +13,7 @@ from slackwater.core.worker.events import PartStored
 from slackwater.core.worker.store import Store
 
 WRITES_AT_ONCE = 4_096
+MOST_SENDINGS = 4  # of all that it holds, after which sending is taken to be failing each time
 QUIET_SECONDS = 1.5  # in which no result has been handed over, after which the log says so
 STALLED_SECONDS = 5.0  # and after which they are written out
 # Past its deadline, a worker gives up on a disk that finishes no write for this long, and for as
@@ -47,6 +48,8 @@ class Departure:
         self._written, self._writing_since, self._was_writing = 0, 0.0, False
         self._copies, self._stalled_since = -1, 0.0
         self._parts: set[tuple[int, int, bool]] = set()  # stored since it began
+        self._served = 0  # bytes
+        self._most_served = inf  # that count as progress
 
     def begin(self, released: bool, is_at_risk: bool = False) -> None:
         self._is_at_risk |= is_at_risk
@@ -61,6 +64,16 @@ class Departure:
         if self.deadline < inf and part not in self._parts:
             self._parts.add(part)
             self._put_off()
+
+    def has_served(self, served: int) -> None:
+        """One result may take any time to reach a peer, so its bytes count as they leave."""
+        if self.deadline < inf and served > self._served:
+            if self._most_served == inf:
+                held = sum(copy.size for copy in self._store.copies.values())
+                self._most_served = self._served + MOST_SENDINGS * held
+            if served <= self._most_served:
+                self._put_off()
+        self._served = served
 
     def _put_off(self) -> None:
         if self.is_patient and not self._released:

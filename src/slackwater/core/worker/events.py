@@ -55,6 +55,7 @@ class Rates(Struct, gc=False):
     sent: int = 0  # bytes so far, to other machines
     reading: float = 0.0  # as in Health
     disk_size: int = 0
+    served: int = 0  # bytes so far, to anyone
 
 
 class Measured(Struct, gc=False):

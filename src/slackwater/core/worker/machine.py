@@ -302,6 +302,7 @@ class WorkerMachine:
                 self.health.disk_rate, self.health.network_rate = event.disk, event.network
                 self.health.sent, self.health.reading = event.sent, event.reading
                 self.store.disk.free_space = event.disk_free
+                self._departure.has_served(event.served)
                 self.health.disk_size = min(event.disk_size, self.store.disk.limit)
             case ForgetFile():
                 self.slots.forget_file(event.version)

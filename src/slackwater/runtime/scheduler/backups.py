@@ -30,6 +30,7 @@ from slackwater.runtime.scheduler.state.journal import (
 from slackwater.system.folders import sync_folder
 
 SILENT_SECONDS = 30.0
+FLUSH_SECONDS = 5.0  # after which the disk may be failing, when a backup is most wanted
 DAMAGED = (
     "a value in the state folder is damaged, and no other copy is in reach. Try again: "
     "it is given up once no lost worker that may have it is waited for"
@@ -53,7 +54,8 @@ async def send(
     try:
         async with literals.keeping():
             checksums = expected()
-            await pinging(channel, journal.flush())
+            with contextlib.suppress(TimeoutError):  # all that was acknowledged is on disk anyway
+                await pinging(channel, asyncio.wait_for(journal.flush(), FLUSH_SECONDS))
             await ship_rows(channel, chain(journal.load(), journal.load(OWN_SHELF)))
             checksums |= expected()
             for key in sorted({*checksums, *literals.stored(hidden=True)}):

@@ -403,7 +403,7 @@ class Worker:
             spill, peers = self._spill, self._peers
             rates = spill.rate.value, peers.rate
             free, size = spill.free_space, spill.disk_size
-            self._report(events.Rates(*rates, free, peers.sent, peers.reading, size))
+            self._report(events.Rates(*rates, free, peers.sent, peers.reading, size, peers.served))
             self._gathering.senders.tick()
             self._slots.tick()
             spill.catalogue.recorders = self._machine.recorders

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from slackwater.core.replicas.orders import Order, OrderFailed
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
+from slackwater.core.scheduler.naming.names import OLD_FOLDER, Names
 from slackwater.core.state.records import Session, Worker
 from slackwater.core.state.stored import Shelf
 from slackwater.protocol import questions as q
@@ -18,6 +19,10 @@ from slackwater.protocol.tokens import Tokens, is_operators, user_token
 MOST_TOKENS = 4  # that are accepted at once
 ANSWER_SECONDS = 10.0  # for which the end of a change waits for workers to have the new token
 MOST_NAMED = 5
+RESTORED = (
+    f"{OLD_FOLDER}, so users' limits and the cluster's token are as they were then. If that token "
+    "has been changed since, start the scheduler again with the present one in SLACKWATER_TOKEN"
+)
 
 
 @dataclass(slots=True, repr=False)
@@ -32,12 +37,13 @@ class Access:
     """A change has two steps. After the first, both tokens work, and every worker is given the new
     one. The second ends the former, once nothing that is connected depends on it."""
 
-    def __init__(self, engine: Engine, durable: Durable) -> None:
+    def __init__(self, engine: Engine, durable: Durable, names: Names) -> None:
         self.proofs: Mapping[Session, Proof] = {}  # of the connected clients
         self.published: Callable[[], None] = lambda: None  # hears of a new token, once on disk
         self._cluster = engine.cluster
         self._durable = durable
         self._keys = durable.keys
+        self._names = names
         self._held: dict[int, str] = {}  # each worker's newest token, by process, during a change
         engine.on(Tokens, self._worker_has)
 
@@ -105,10 +111,19 @@ class Access:
                     f"{what.format(listed)} still depend on the former token. Try again later, "
                     "or give --force to lock them out"
                 )
-        self._commit(keys.without_former(self._durable.tickets, self._sessions()))
-        cluster.history.after_disk(self._announce)
-        self._held.clear()
+        self._end_former()
         return True
+
+    def note_restore(self) -> None:
+        """A change that was under way may have been finished since, because of a leak."""
+        if len(self._keys.tokens) > 1:
+            self._end_former()
+        self._cluster.warnings.append(RESTORED)
+
+    def _end_former(self) -> None:
+        self._commit(self._keys.without_former(self._durable.tickets, self._sessions()))
+        self._cluster.history.after_disk(self._announce)
+        self._held.clear()
 
     def _lagging(self) -> list[str]:
         newest, workers = self._keys.workers.tokens[0], self._cluster.workers.values()
@@ -131,6 +146,7 @@ class Access:
         if name:
             kept = {each: its for each, its in stored.kept.items() if each != name}
             self._commit(replace(stored, kept=kept | ({name: users} if users else {})))
+            self._names.environments_changed()
         return self._keys.stored.kept
 
     def _commit(self, row: object) -> None:

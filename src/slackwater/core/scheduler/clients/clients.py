@@ -77,6 +77,12 @@ class Clients:
                 failure.task = task.name
                 self._engine.facts.record(task.result, Fact.FAILED, failure)
 
+    def note_restore(self) -> None:
+        """Any cache may have been cleared since the backup, and nothing else would show it."""
+        for user in list(self._durable.named.caches):
+            self._questions.recall.caching.clear(user)
+        self.access.note_restore()
+
     def accepts(self, ticket: int) -> bool:
         if parent := self._parent(ticket):
             return not (parent.is_revoked or parent.number in self._durable.keys.stored.barred)

@@ -68,7 +68,7 @@ class Questions:
     def __init__(self, engine: Engine, durable: Durable, names: Names, reports: Reports) -> None:
         self.replicated = False  # then only a write shows that this scheduler still leads
         self.scripts = Scripts(engine, durable)
-        self.access = Access(engine, durable)
+        self.access = Access(engine, durable, names)
         self.recall = Recall(engine, durable)
         self._cluster = engine.cluster
         self._engine = engine

@@ -72,6 +72,7 @@ class Peers:
         self._threads = threads
         self._links_a_peer = min(threads.each, MOST_LINKS)
         self.sent = 0  # bytes, to other machines, as they leave: a busy link must not look idle
+        self.served = 0  # likewise, to anyone
         self._rates = {False: Rate(), True: Rate()}  # by whether the link leaves the machine
         self._arena = arena
         self._spill = spill
@@ -111,8 +112,7 @@ class Peers:
 
     async def serve(self, channel: Channel, purpose: Purpose) -> None:
         channel.threads = self._threads
-        if channel.encrypted:
-            channel.count_sent = self._count_sent
+        channel.count_sent = self._count_sent if channel.encrypted else self._count_served
         if purpose is Purpose.SCHEDULERS:
             channel.send(self._schedulers.hearsay)
         while purpose is Purpose.DATA:
@@ -148,6 +148,10 @@ class Peers:
 
     def _count_sent(self, size: int) -> None:
         self.sent += size
+        self.served += size
+
+    def _count_served(self, size: int) -> None:
+        self.served += size
 
     async def lend(
         self,

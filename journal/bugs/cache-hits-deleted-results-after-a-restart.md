@@ -1,0 +1,10 @@
+# After a takeover, the cache found results whose files had been deleted
+
+Status: fixed
+
+- **Found by:** an independent test of takeovers
+- **Showed as:** 27 of 30 cached results failed with `DataLost`, beside a job of 150,000 chunks.
+- **Cause:** A restart rebuilds a batch's forgotten tasks as saved, and forgets them again only a
+  slice at a time.
+- **Fix:** A look for a result that nothing holds waits until that has ended.
+- **Test:** `tests/recall/test_after_a_restart.py`

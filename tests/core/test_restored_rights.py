@@ -1,0 +1,55 @@
+"""After a restore, what can't be shown to be current is closed or cleared."""
+
+from copy import deepcopy
+
+import pytest
+
+from slackwater.protocol import recall
+from slackwater.protocol.base import Rejected
+from tests.core.desk import Desk
+from tests.core.test_access import NEW, OLD, operator, started
+from tests.core.test_restored import memory, served
+
+
+@pytest.mark.parametrize("has_marker", [False, True])
+@pytest.mark.parametrize("was_kept_since", [False, True])
+def test_users_wait_for_an_operator_if_an_environment_was_kept_since(has_marker, was_kept_since):
+    root = (desk := served(Desk(), 1)).client(1, "root")
+    root.ask("set_user", name="bob", ticket=5)
+    root.ask("keep_environment", name="gpu", users=["bob"])
+    backup = deepcopy(desk.journal)
+    if was_kept_since:
+        root.ask("keep_environment", name="risk", users=["ann"])
+    desk.wait(1)
+    remembered, desk.journal = memory(desk), backup
+    desk = served(desk.restored() if has_marker else desk.restarted(), 2, stamps=remembered)
+    desk = served(desk.restarted(), 2, stamps=remembered)
+    assert bool(desk.client(2, ticket=5).heard(Rejected)) == was_kept_since
+    desk.client(3, "root").ask("trust_tokens")
+    assert served(desk.restarted(), 2, stamps=remembered).machine.accepts(5)
+
+
+def test_a_change_of_the_token_that_was_under_way_is_finished():
+    desk, _ = started()
+    operator(desk, 1, OLD).ask("change_token", token=NEW)
+    assert desk.restarted().machine.durable.keys.tokens == [NEW, OLD]
+    assert desk.restored().machine.durable.keys.tokens == [NEW]
+
+
+def test_every_cache_is_cleared():
+    desk = Desk()
+    desk.client(1).ask("recall", step=recall.Clear())
+    before = desk.machine.durable.named.caches["ann"].cleared
+    assert desk.restarted().machine.durable.named.caches["ann"].cleared == before
+    assert desk.restored().machine.durable.named.caches["ann"].cleared > before
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/restore-revives-ended-token.md")
+def test_a_token_that_was_ended_after_the_backup_stays_ended():
+    desk, _ = started()
+    backup = deepcopy(desk.journal)
+    operator(desk, 1, OLD).ask("change_token", token=NEW)
+    operator(desk, 2, NEW).ask("finish_change", force=True)
+    desk.journal = backup
+    (keys := desk.restored().machine.durable.keys).give(OLD)
+    assert OLD not in keys.tokens
