@@ -7,7 +7,9 @@ Status: fixed
   others' results. Her published actor did the same.
 - **Cause:** That token worked for as long as any task of hers was on record, and clients in tasks
   were spared.
-- **Fix:** A revocation ends all her tasks' tokens, clients and actors. A later `user add` does not
-  revive them.
-- **Cost:** A task of her datasets that uses a client fails if it must run again.
+- **Fix:** A revocation ends all her tasks' clients and her actors. While a task of her datasets
+  runs, its token can take locks, and nothing else. A later `user add` does not revive it. Refusing
+  the token outright was tried first, but a reader with a `SerializableLock` could then not run
+  again.
+- **Cost:** A task of her datasets that submits tasks, or is using its client at that moment, fails.
 - **Test:** `tests/core/test_revoked.py`

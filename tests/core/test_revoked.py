@@ -5,7 +5,7 @@ import pytest
 from slackwater.core.scheduler.base import events
 from slackwater.protocol import clients
 from slackwater.protocol.base import TASK_TICKET, Rejected
-from slackwater.protocol.coordination import Process
+from slackwater.protocol.coordination import Acquire, Coordinate, Process, Read
 from tests.core.desk import Desk
 from tests.core.test_rights import ANN, made, people
 
@@ -26,8 +26,21 @@ def test_a_dataset_keeps_no_token_of_her_tasks_alive(is_finished, is_added_again
     if is_added_again:
         operator.ask("set_user", name="ann", ticket=ANN + 10)
         desk.wait(1)
-    assert desk.client(6, ticket=TASK_TICKET + ann.number).heard(Rejected)
-    assert desk.restarted().client(7, ticket=TASK_TICKET + ann.number).heard(Rejected)
+    ticket = TASK_TICKET + ann.number
+    assert not desk.restarted().machine.accepts(ticket)
+    later = desk.client(6, ticket=ticket)
+    assert bool(later.heard(Rejected)) == is_finished and not desk.machine.accepts(ticket)
+    if not is_finished:
+        desk.wait(2)
+        later.say(
+            Coordinate(50, Read("variable v")),
+            Coordinate(51, Acquire(["lock l"], 1, 1, Process("w", 8, 0))),
+        )
+        desk.wait(1)
+        assert "only take locks" in later.answer(50).error and later.answer(51).value["done"]
+        assert "only take locks" in later.ask("dataset", name="table").error
+        assert "only take locks" in later.batch(later.spec())
+        assert not later.heard(clients.ClientWelcome)[0].dashboard_key
 
 
 def test_her_published_actor_ends_and_anothers_does_not():

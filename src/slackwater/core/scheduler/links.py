@@ -254,7 +254,8 @@ class Links:
         if self._clients.is_suspended(ticket):
             return self._reject(link, Rejected(SUSPENDED, final=False))
         keys = self._durable.keys
-        if not self._clients.still_accepts(ticket, token):
+        has_rights = self._clients.still_accepts(ticket, token)
+        if not (has_rights or self._clients.may_lock(ticket)):
             if hello.met and self._names.strangers([hello.met]):
                 return self._reject(link, Rejected(UNKNOWN_TOKEN, final=False))
             self._clients.turned_away(hello)
@@ -277,7 +278,7 @@ class Links:
             session.seq if session else -1,
             [identity.versions, *distinct.values()],
             identity.dashboard_port,
-            key_for(key, user, own) if ticket else key,
+            (key_for(key, user, own) if ticket else key) if has_rights else "",
             user,
             warnings,
             keys.passes(ticket),

@@ -23,11 +23,12 @@ from slackwater.core.state.records import Session
 from slackwater.core.state.stored import Shelf, StoredSession, StoredWorker
 from slackwater.protocol import clients as link
 from slackwater.protocol.base import TASK_TICKET, Cause, Failure, Ping
-from slackwater.protocol.coordination import Coordinate, Process
+from slackwater.protocol.coordination import Acquire, Coordinate, Process
 from slackwater.protocol.parts import Joiner, Part
 from slackwater.protocol.tokens import WORKER_TICKET
 
 HEARING_SECONDS = 2.5  # after a client's last word; an idle one pings more often than this
+ONLY_LOCKS = "this task's user has been revoked, so it may only take locks"
 
 
 @dataclass(slots=True)
@@ -60,6 +61,7 @@ class Clients:
         self._revoked_work = RevokedWork(engine, durable.shared)
         self._connections: dict[Session, _Connection] = {}
         self._in_tasks: dict[Session, Process] = {}
+        self._only_locking: set[Session] = set()  # see `may_lock`
         self._failing_for = 0.0
         self._heard_at = -inf
         self._culprits: set[str] = set()
@@ -87,6 +89,13 @@ class Clients:
         if parent := self._parent(ticket):
             return not (parent.is_revoked or parent.number in self._durable.keys.stored.barred)
         return not ticket or (ticket in self._durable.tickets and not self.is_suspended(ticket))
+
+    def may_lock(self, ticket: int) -> bool:
+        """A task of a revoked user's datasets may need a lock, as xarray's readers do. So while
+        one is running, its token gets a client that can do nothing else."""
+        parent = self._parent(ticket)
+        jobs = self._cluster.jobs.values() if parent and not self.accepts(ticket) else ()
+        return any(each.active and each.session is parent for each in jobs)
 
     def still_accepts(self, ticket: int, token: str) -> bool:
         """What a link has proved may have been revoked or replaced since."""
@@ -125,6 +134,8 @@ class Clients:
             self.leave(session)
         session.connected, session.absent, session.joined = True, 0.0, self._cluster.now
         session.operator = not ticket
+        if parent and not self.accepts(ticket):
+            self._only_locking.add(session)
         self._engine.environments.joined(session, hello.environment, parent)
         session.outbox.clear()
         self._connections[session] = _Connection(ticket, token, parent, hello.sent)
@@ -158,6 +169,7 @@ class Clients:
         self.leave(session)
         self._questions.recall.ending(session, is_lost)
         self._in_tasks.pop(session, None)
+        self._only_locking.discard(session)
         self._coordination.ended(session, for_good)
         if session.number in self._durable.sessions:
             self._durable.commit(Shelf.SESSION, session.number, None)
@@ -213,17 +225,20 @@ class Clients:
 
     def revoked(self) -> list[Session]:
         """A task's client lasts while its parent or its parent's tasks do, or it holds a lock.
-        But none outlasts its user's token."""
-        sessions = self._cluster.sessions.values()
+        But none keeps its rights past its user's token."""
+        sessions = (e for e in self._cluster.sessions.values() if e not in self._only_locking)
         return [each for each in sessions if each.is_revoked] or [
             session
             for session, each in self._connections.items()
-            if not (
-                self._is_in_use(each.parent) or self._coordination.has_receipts(session)
-                if each.parent
-                else self.still_accepts(each.ticket, each.token)
-            )
+            if not self._may_stay(session, each)
         ]
+
+    def _may_stay(self, session: Session, connection: _Connection) -> bool:
+        if (parent := connection.parent) is None:
+            return self.still_accepts(connection.ticket, connection.token)
+        if parent.number in self._durable.keys.stored.barred and session not in self._only_locking:
+            return False
+        return self._is_in_use(parent) or self._coordination.has_receipts(session)
 
     @property
     def hears_anyone(self) -> bool:
@@ -297,6 +312,8 @@ class Clients:
     def _take(self, session: Session, connection: _Connection, message: link.FromClient) -> None:
         if self._culprits and self._refuse_culprit(session, message):
             return
+        if self._only_locking and session in self._only_locking and not _is_for_locks(message):
+            return self._refuse(session, message, Failure(Cause.REFUSED, ONLY_LOCKS))
         match message:
             case link.Change():
                 if isinstance(message, link.Cancel) and connection.finished:
@@ -351,14 +368,18 @@ class Clients:
             names.add(culprits.job_name(session, message.job))
         if self._culprits.isdisjoint(names):
             return False
-        failure = culprits.refusal(min(names & self._culprits))
+        self._refuse(session, message, culprits.refusal(min(names & self._culprits)))
+        return True
+
+    def _refuse(self, session: Session, message: link.FromClient, failure: Failure) -> None:
+        if not isinstance(message, culprits.Request):
+            return
         if isinstance(message, link.Collect):
             self._cluster.reply(session, link.Collected(message.request, [], failure=failure))
         elif not isinstance(message, link.Change):
             self._cluster.reply(session, link.Answer(message.request, error=failure.text))
         elif message.seq > session.seq:
             self._intake.refuse(session, message, failure)
-        return True
 
     def _report_stall(self) -> None:
         requests = defaultdict[Session, set[int]](set)
@@ -369,3 +390,9 @@ class Clients:
         reason = f"the scheduler {self._cluster.history.error}"
         for session, waiting in requests.items():
             self._cluster.reply(session, link.Stalled(reason, sorted(waiting)))
+
+
+def _is_for_locks(message: link.FromClient) -> bool:
+    if isinstance(message, Coordinate):
+        return isinstance(message.step, Acquire)
+    return isinstance(message, link.Settle | link.Confirmed | link.Goodbye)
