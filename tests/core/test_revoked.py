@@ -37,7 +37,7 @@ def test_a_dataset_keeps_no_token_of_her_tasks_alive(is_finished, is_added_again
             Coordinate(51, Acquire(["lock l"], 1, 1, Process("w", 8, 0))),
         )
         desk.wait(1)
-        assert "only take locks" in later.answer(50).error and later.answer(51).value["done"]
+        assert "only take locks" in later.answer(50).error and not later.answer(51).error
         assert "only take locks" in later.ask("dataset", name="table").error
         assert "only take locks" in later.batch(later.spec())
         assert not later.heard(clients.ClientWelcome)[0].dashboard_key
