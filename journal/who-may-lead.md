@@ -17,15 +17,19 @@ that is empty, restored or given up can't say who joined it. Someone else must:
 | The file `restored` | An operator has chosen this past |
 | `slackwater lead` | An operator says so |
 
+A worker that was cut off knows less than it thinks, as a later test showed. So each scheduler also
+enrols in etcd before it leads or follows. A folder that lacks the former mark waits for all of those.
+
 The former mark alone was tried first, as it spares a lone survivor the command. But an etcd that is
 restored to the moment when a standby stopped looks just like a power cut then. With a second folder
 that takes [four schedulers](bugs/two-old-folders-and-an-old-etcd.md).
 
-Of 3,000 simulated stories, 2,105 end under a new name, and none of those loses a write. Two did
-while the simulator could lose a scheduler that had never joined: the survivor then gave up the
+Of 3,000 simulated stories, 1,995 end under a new name, and none of those loses a write. Two did
+while the simulator could lose a scheduler that had already left: the survivor then gave up the
 wrong one. Nothing waits for such a scheduler, so no operator would take a new name for it. One
-story (seed 2116) loses a write without a new name, because a former leader's disk is rolled back
-without the file `restored`, etcd goes back too, and no worker is left.
+[story](bugs/unmarked-old-folder-hides-a-later-standby.md) loses a write without a new name, because
+a former leader's disk is rolled back without the file `restored`, etcd goes back too, and no worker
+is left.
 
 ## Skipping the roll call
 

@@ -54,6 +54,7 @@ class Story:
         self._leader: Member | None = None
         self._term: Term | None = None
         self._hearsay = Hearsay()  # of the workers
+        self._told_to_workers: list[Hearsay] = []  # at each write
         self._former_mark: Head | None = None
         self._is_renamed = False
 
@@ -104,15 +105,18 @@ class Story:
 
     def _give_one_up(self) -> None:
         self._black_out()
-        members, known = self._members, self._hearsay.latest + self._hearsay.earlier
-        # One that has never joined is waited for by nobody, and calls for no new name.
-        lost = self._random.choice([e for e in members if e.peer.address in known] or members)
+        members = self._members
+        # Only one that the rest would wait for calls for a new name.
+        last = [each for each in members if each.peer.address in self._told_to_workers[-1].latest]
+        lost = self._random.choice(last)
         members.remove(lost)
         self.told.append(f"{lost.peer.address} is lost")
         if any(each.disk.is_restored for each in members):
             return
         if len(members) > 2 and not self._hearsay.latest:
             self._mark = self._marks[-1]  # see journal/bugs/two-old-folders-and-an-old-etcd.md
+        elif self._random.random() < 0.3:  # the only worker was cut off, and etcd is intact
+            self._hearsay, self._mark = self._random.choice(self._told_to_workers), self._marks[-1]
         self._marks = [m for m in self._marks if any(e.disk.folder.has(m) for e in members)]
         self._former_mark, self._mark, self._is_renamed = self._mark, None, True
         # An empty folder is started last, or it would found a cluster of its own.
@@ -153,8 +157,9 @@ class Story:
         own = answers.pop(running.index(member))
         standing = roll_call.Standing("first", disk.rivals, member.peer.address, disk.leader)
         hearsay = [self._hearsay] if self._hearsay.latest else []
+        enrolled = sorted({each for told in self._told_to_workers for each in told.latest})
         snapshot = election.Snapshot(
-            own, standing, answers, mark, self._is_renamed, self._former_mark, hearsay
+            own, standing, answers, mark, self._is_renamed, self._former_mark, enrolled, hearsay
         )
         verdict = election.decide(snapshot)
         if len(running) == len(self._members):  # then an operator says so
@@ -170,6 +175,7 @@ class Story:
         self._marks.append(folder.head)
         latest, known = [each.peer.address for each in running], self._hearsay
         self._hearsay = Hearsay(latest, sorted({*known.latest, *known.earlier} - {*latest}))
+        self._told_to_workers.append(self._hearsay)
         for member in running:
             rivals = [each.peer for each in running if each is not member]
             if member is leader:

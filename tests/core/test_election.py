@@ -44,8 +44,15 @@ def test_a_worker_that_knew_this_one_is_a_witness_of_all_that_joined_since():
     assert not decide(renamed(hearsay=[Hearsay(["a:1"], ["b:1"])])).obstacle
     assert "--give-up 2" in decide(renamed(hearsay=[Hearsay(["a:1", "c:1"], ["b:1"])])).obstacle
     came_and_went = [Hearsay(["a:1"], ["c:1", "b:1"])]
-    assert "a worker knew of c:1" in decide(renamed(hearsay=came_and_went)).obstacle
+    assert "c:1 has been one of them" in decide(renamed(hearsay=came_and_went)).obstacle
     assert not decide(renamed(answer(C, Head(5, 30, 7)), hearsay=came_and_went)).obstacle
+
+
+def test_a_worker_that_was_cut_off_hides_nobody_whom_etcd_knows():
+    now = renamed(hearsay=[Hearsay(["a:1", "b:1"])], former_members=["a:1", "b:1", "c:1"])
+    assert "c:1 has been one of them" in decide(replace(now, former_mark=NEW)).obstacle
+    assert not decide(replace(now, former_mark=OLD)).obstacle
+    assert not decide(replace(now, former_mark=NEW, former_members=["a:1", "b:1"])).obstacle
 
 
 def test_the_former_mark_is_a_witness_if_another_folder_agrees():
@@ -57,6 +64,12 @@ def test_the_former_mark_is_a_witness_if_another_folder_agrees():
 @pytest.mark.xfail(strict=True, reason="journal/bugs/two-old-folders-and-an-old-etcd.md")
 def test_two_old_folders_do_not_believe_an_etcd_that_is_as_old():
     assert decide(renamed(answer(C, OLD), former_mark=OLD, hearsay=[])).obstacle
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/unmarked-old-folder-hides-a-later-standby.md")
+def test_an_unmarked_old_folder_answers_for_nobody():
+    standing, rolled_back = Standing("first", [A], B.address), answer(A, OLD)
+    assert decide(Snapshot(answer(B, NEW), standing, [rolled_back], NEW, hearsay=[])).obstacle
 
 
 def test_a_restored_backup_leads_under_a_new_name_but_answers_for_nobody():

@@ -16,8 +16,8 @@ class SlowEtcd:
     def __init__(self):
         self.may_answer = threading.Event()
 
-    def mark_of(self, cluster_name):
-        return None
+    def record_of(self, cluster_name):
+        return None, []
 
     def answers(self):
         return []

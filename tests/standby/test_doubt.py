@@ -30,6 +30,9 @@ def test_a_standby_that_was_paused_while_etcd_was_restored_calls_the_roll(fleet)
         shutil.copytree(etcd, backup)
         fleet.thaw("etcd")
         Variable("v", client).set("new")
+    with contextlib.closing(Etcd(schedulers.etcd, "default")) as record:
+        enrolled = {int(each.rpartition(":")[2]) for each in record.record_of("default")[1]}
+    assert enrolled == set(schedulers.ports.values())
     fleet.kill("a"), fleet.kill("etcd")
     shutil.rmtree(etcd), backup.rename(etcd)
     run(fleet, "etcd", *fleet.processes["etcd"].args)

@@ -6,6 +6,7 @@ is none, the scheduler waits for an operator. See journal/who-may-lead.md.
 
 from __future__ import annotations
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -26,6 +27,7 @@ class Snapshot:
     mark: Head | None
     is_new_name: bool = False
     former_mark: Head | None = None  # under the name that the folder notes, if that is another
+    former_members: Sequence[str] = ()  # the addresses of all that have led or followed there
     hearsay: list[Hearsay] | None = None  # from each worker that answered; None until asked
     excused: frozenset[Peer] = frozenset()  # by an operator
     most_given_up: int = 1
@@ -133,10 +135,14 @@ def _etcd_vouches(now: Snapshot) -> bool:
 
 
 def _unseen_heirs(now: Snapshot, own: Answer) -> dict[Peer, str]:
-    """Those that left before the last leader did. They may have left after this one."""
-    earlier = _unknown(now, [each.earlier for each in now.hearsay or ()])
+    """Those that left before the last leader did, but perhaps after this one. A worker may have
+    been cut off, so if etcd knows of work that this folder lacks, its own list counts too."""
+    lists = [each.earlier for each in now.hearsay or ()]
+    if now.former_mark and not own.folder.has(now.former_mark):
+        lists.append([*now.former_members])
+    earlier = _unknown(now, lists)
     unheard = roll_call.absent(replace(own, rivals=earlier), now.answers)
-    reason = "a worker knew of {}, which may have later work"
+    reason = "{} has been one of them, and may have later work"
     unknown = (each for each in unheard if each in earlier and each not in own.rivals)
     return {each: reason.format(each.address) for each in unknown}
 

@@ -123,9 +123,11 @@ class Candidacy:
 
     async def obstacle(self, etcd: Etcd, folder: Ancestry, has_data: bool) -> str:
         """Answers the roll call. Says why this scheduler must wait, if it must."""
-        settings, standing, former_mark = self._settings, self.standing, None
+        settings, standing = self._settings, self.standing
+        former_mark, former_members = None, list[str]()
         if self._is_renamed and self.seen.mark is None:
-            former_mark = await asyncio.to_thread(etcd.mark_of, standing.cluster_name)
+            former = standing.cluster_name
+            former_mark, former_members = await asyncio.to_thread(etcd.record_of, former)
         answers = await asyncio.to_thread(etcd.answers)
         own = roll_call.answer(self._peer, folder, standing.rivals, self._call, answers)
         is_restored = Path(settings.state_dir, RESTORED_FILE).expanduser().exists()
@@ -137,6 +139,7 @@ class Candidacy:
                 self.seen.mark,
                 is_new_name(standing, self._name),
                 former_mark,
+                former_members,
                 self._hearsay,
                 self._excused,
                 settings.give_up,

@@ -39,6 +39,15 @@ def _keys(cluster_name: str) -> tuple[str, str]:
     return _text(f"/slackwater/{cluster_name}/leader"), _text(f"/slackwater/{cluster_name}/mark")
 
 
+def _enrolled(cluster_name: str) -> str:
+    return f"/slackwater/{cluster_name}/enrolled:"
+
+
+def _starting(prefix: str) -> dict[str, str]:
+    """The range of the keys with this prefix, which ends in a colon."""
+    return {"key": _text(prefix), "range_end": _text(f"{prefix[:-1]};")}
+
+
 def _mark_text(head: Head) -> str:
     return _text(f"{head.epoch:016x} {head.position:016x} {head.cluster:016x}")
 
@@ -77,7 +86,8 @@ class Etcd:
         self._probe = f"/slackwater/{cluster_name}/probe/"
         self._leader, self._mark = _keys(cluster_name)
         self._answer = f"/slackwater/{cluster_name}/answer:"
-        self._answers = {"key": _text(self._answer), "range_end": _text(f"{self._answer[:-1]};")}
+        self._answers = _starting(self._answer)
+        self._enrolled = _enrolled(cluster_name)
 
     def copy(self) -> Etcd:
         """For another thread. It begins with the member that last answered."""
@@ -138,8 +148,17 @@ class Etcd:
     def look(self) -> Seen:
         return self._look(self._leader, self._mark)
 
-    def mark_of(self, cluster_name: str) -> Head | None:
-        return self._look(*_keys(cluster_name)).mark
+    def record_of(self, cluster_name: str) -> tuple[Head | None, list[str]]:
+        """Its mark, and the addresses of all the schedulers that have led or followed."""
+        found = self._call("kv/range", **_starting(_enrolled(cluster_name))).get("kvs", [])
+        addresses = [b64decode(each["value"]).decode() for each in found]
+        return self._look(*_keys(cluster_name)).mark, addresses
+
+    def enrol(self, address: str) -> None:
+        self._call("kv/put", **self._enrolment(address))
+
+    def _enrolment(self, address: str) -> dict[str, str]:
+        return {"key": _text(self._enrolled + address), "value": _text(address)}
 
     def _look(self, *keys: str) -> Seen:
         ranges = [{"request_range": {"key": key}} for key in keys]
@@ -152,6 +171,7 @@ class Etcd:
         """If this scheduler now leads, its lease and the revision at which it began."""
         lease = int(self._call("lease/grant", TTL=LEASE_SECONDS)["ID"])
         puts = [{"key": self._leader, "value": _text(address), "lease": lease}]
+        puts.append({**self._enrolment(address)})
         if seen.mark is None:
             puts.append({"key": self._mark, "value": _text(_NO_MARK)})
         answer = self._call(

@@ -168,6 +168,7 @@ class Standby:
                     if step is Step.FOLLOW and not following and seen.leader != self._address:
                         followed, self._disk_test = seen.leader, None
                         await tethers.fasten()
+                        await asyncio.to_thread(etcd.enrol, self._address)
                         following = asyncio.create_task(self._follow(followed))
                     elif step is Step.CAMPAIGN and (won := await self._campaign(etcd, seen, stop)):
                         self._apply(seconds=inf)
