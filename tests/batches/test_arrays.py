@@ -95,7 +95,7 @@ def test_a_later_sum_adds_in_the_same_order(name):
     np.testing.assert_array_equal(got, total(), strict=True)
 
 
-@pytest.mark.parametrize("chunks", [{0: 2}, {1: 3}, {0: 5, 2: 20}])
+@pytest.mark.parametrize("chunks", [{0: 1, 1: 10}, {1: 3}, {0: 5, 2: 20}])
 @pytest.mark.parametrize("lengths", [[30], [30, 2]])
 def test_a_rechunk_of_a_transposed_array_lies_as_dasks_does(chunks, lengths):
     files = [File(np.random.default_rng(0).random((each, 16, 20))) for each in lengths]

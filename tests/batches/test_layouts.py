@@ -1,5 +1,6 @@
 """Beside their values, results have one machine's chunks, blocks and bytes, and one version."""
 
+import math
 import os
 import random
 
@@ -17,6 +18,7 @@ from slackwater.exchange import sharing
 from slackwater.exchange.chunks import TAKE_KEEPS_CHUNKS
 from slackwater.serialization import deserialize, serialize
 from slackwater.task.data.disk import NoRoomError
+from slackwater.task.data.unloaded import Unloaded
 from tests.exchange.test_differential import check, parts
 
 from .programs import rows
@@ -31,6 +33,10 @@ def small_cap(monkeypatch):
 
 def chunks(frame):
     return [len(each) for each in frame.x.array.__arrow_array__().chunks if len(each)]
+
+
+def unloaded(part):
+    return Unloaded(lambda: part, math.inf)
 
 
 def floats(count):
@@ -67,7 +73,9 @@ def test_stored_floats_keep_their_chunks():
 
 @pytest.mark.usefixtures("small_cap")
 @pytest.mark.parametrize("step", ["copy", "filter", "sort", "join"])
-def test_a_parquet_file_has_the_same_bytes(tmp_path, step):
+def test_a_parquet_file_has_the_same_bytes(monkeypatch, tmp_path, step):
+    joined = joining._joined  # which spools only parts that it knows to be large
+    monkeypatch.setattr(joining, "_joined", lambda some, _: joined([*map(unloaded, some)], 2))
     for at in range(3 if step == "join" else 1):
         table = rows(random.Random(at), 1_500)
         table.assign(t=table.t + table.u.astype(str)).to_parquet(tmp_path / f"{at}.parquet")
