@@ -18,7 +18,7 @@ A later run has one of three outcomes.
 |---|---|
 | It resumes, and ends as a run that was never lost | It does what the earlier run did. Tasks match by calls, arguments, inputs and the script's own set-up. Files' versions, modules and others' uploads don't count |
 | It starts over, and takes nothing | The script itself changes something that its tasks have changed, in any run. Or it does something new while a side effect of the earlier run is unclaimed |
-| It fails | It would start over, but a `once` task may have begun. Or it does something new, and a task has added rows or sent a request |
+| It fails | It would start over, but a `once` task may have begun. Or a task has added rows or sent a request, and the cause is no plain clearing: something new, an append, a queue, an `INSERT`, or a program that can't be watched |
 
 "Something new" is a task that the earlier run did not have, or a file that the script has written
 with other bytes. With no side effect unclaimed, that only ends the resuming. The tasks that were
@@ -57,10 +57,12 @@ takes 121 runs.
   added, and a loop over `wait(return_when="FIRST_COMPLETED")` that submits writers in another order.
 - Writing over an older file counts as adding rows, since the gate can't tell those apart. A new file
   under a random name does not, so starting over repeats that.
+- One plain clearing is taken for the script's word that it is safe to start over. If it removes one
+  of its tasks' files, their appends to another are repeated, after a notice.
 - A plugin or `client.run` is judged after it has made its change.
 - What the script's own process sends through an unwatched driver or native library, or as a `POST`,
   is not seen. Taking each such request for a clearing would repeat the appends of every script that
   only reads that way.
 - A script that exits while its worker is cut off still runs again, but then resumes to its end.
-- Stored: `Submit.notes` and `Submit.dropped`, and four fields of a script's row. Older rows need no
+- Stored: `Submit.notes` and `Submit.dropped`, and five fields of a script's row. Older rows need no
   conversion.

@@ -47,8 +47,6 @@ REMOVALS = {
     "stream": "import ctypes; ctypes.CDLL(None).fopen(bytes(part), b'r+')",
     "folder": "FOLDER.joinpath('out').rename(FOLDER / 'old')",
     "dataset": "client.unpublish_dataset('second')",
-    "program's request": "subprocess.run([sys.executable, '-c', "
-    "'import socket; socket.socket().connect_ex((\"127.0.0.1\", 1))'])",
     "request": "import http.client; link = http.client.HTTPConnection('127.0.0.1', 1); "
     "link.putrequest('DELETE', '/parts')",
 }
@@ -101,3 +99,51 @@ def test_so_is_that_of_its_own_file_which_a_task_has_filled(night, tmp_path):  #
         says=STARTS_OVER,
     )
     assert (tmp_path / "result").read_text() == "row "
+
+
+UNCLEAR = {
+    "program": "subprocess.run([sys.executable, '-c', CONNECT])",
+    "append": "append(FOLDER / 'rows', 'end')",
+    "queue": "slackwater.Queue(str(FOLDER)).get()",
+}
+
+
+@pytest.mark.parametrize("change", UNCLEAR.values(), ids=UNCLEAR)
+def test_a_change_that_may_clear_nothing_is_no_cause_to_add_rows_again(night, change):  # noqa: F811
+    runs = night(
+        f"""
+        import subprocess
+
+        CONNECT = "import socket; socket.socket().connect_ex(('127.0.0.1', 1))"
+
+        def write():
+            ran("write")
+            append(FOLDER / "rows", "row")
+            subprocess.run("true")
+            slackwater.Queue(str(FOLDER)).put(1)
+
+        client.submit(write).result()
+        {change}
+        lose()
+        """,
+        status=125,
+        says="the rows or requests of the task write",
+    )
+    assert runs == ["write"]
+
+
+def test_nor_is_one_to_another_folder_or_variable(night):  # noqa: F811
+    runs = night(
+        """
+        def write():
+            ran("write")
+            append(FOLDER / "rows", "row")
+            slackwater.Variable("latest").set(1)
+
+        client.submit(write).result()
+        (FOLDER / "scratch").mkdir(), (FOLDER / "scratch").rename(FOLDER / f"old{RUN}")
+        slackwater.Variable("done").set(True)
+        lose()
+        """
+    )
+    assert runs == ["write"]

@@ -25,17 +25,11 @@ from slackwater.client.errors import ClusterError
 from slackwater.protocol import recall
 from slackwater.protocol import scripts as steps
 from slackwater.protocol.base import session_of
-from slackwater.protocol.tasks import OBJECTS, SERVERS, SHARED, digests_in, path_digest, reaches
+from slackwater.protocol.tasks import OBJECTS, SERVERS, digests_in, path_digest, reaches
 from slackwater.system import changes as kinds
 from slackwater.system.writes import LOG_SUFFIXES
 
 MOST_ENTRY_BYTES = 1 << 16
-_WORDS = {
-    SERVERS: "a table or a service",
-    SHARED: "a variable, an event, a queue or a dataset",
-    OBJECTS: "objects",
-    "": "files or objects",
-}
 _ENDINGS = steps.StartOver, steps.CannotResume, CancelledError, ClusterError, OSError
 
 Ask = Callable[[steps.Step | recall.Step], Any]
@@ -107,10 +101,10 @@ class Changes:
             self._clearing = text and text.rstrip("/") + "/"
         elif kind == kinds.CONNECTING:
             for name in (SERVERS, OBJECTS) if int(text) != self.script_pid else ():
-                self._change(kinds.REMOVED, name)
+                self._change(kinds.UNCLEAR, name)
         elif kind == kinds.BLIND:
             if not os.path.basename(text).startswith("ldconfig"):  # as `find_library` asks
-                self._change(kinds.REMOVED, "")
+                self._change(kinds.UNCLEAR, "")
         elif not text.startswith(self._home):
             self._change(kind, text)
 
@@ -122,22 +116,25 @@ class Changes:
             if kind in (kinds.NEW, kinds.REMOVED):
                 return
             path = path.removesuffix(suffix)
-        is_folder = kind == kinds.REMOVED and os.path.isdir(path)
-        names = [""] if is_folder or not path else [path, *map(str, PurePosixPath(path).parents)]
+        if kind == kinds.REMOVED and path.startswith("/") and os.path.isdir(path):
+            path += "/"
+        names = path, *map(str, PurePosixPath(path).parents)  # a task may have moved one of those
         digests = [path_digest(os.fsencode(each)) for each in names]
-        if reaches(digests, self._written()):
-            why = f"it may change {_WORDS.get(path) or _printable(path)}, as its tasks may have"
+        if self._is_busy and kind != kinds.NEW and not self._is_settled(path):
+            self._wrote = None
+        if reaches(digests, wrote := self._written()):
+            clears = kind in (kinds.WRITTEN, kinds.REMOVED) and not wrote.isdisjoint(digests)
+            why = f"it may change {_printable(path) or 'anything'}, as its tasks may have"
+            self._ask(steps.Undone(self._key, self._runner, why, clears))
+            self._is_undone = True
             if self._is_resuming:
                 raise steps.StartOver(why)
-            self._ask(steps.Undone(self._key, self._runner, why))
-            self._is_undone = True
         elif kind == kinds.NEW:
             self._fresh.add(path)
         elif self._is_busy and not self._is_settled(path):
             self._ask(steps.Changing(self._key, self._runner, b"".join(digests)))
             self._stored.add(path)
-            self._wrote = None
-        if kind != kinds.REMOVED:
+        if kind not in (kinds.REMOVED, kinds.UNCLEAR):
             kinds.log_write(str(self._log), kind, path)
 
     def _is_settled(self, path: str) -> bool:

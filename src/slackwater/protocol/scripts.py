@@ -92,6 +92,7 @@ class Undone(_Step):
     key: Key
     runner: Key
     why: Annotated[str, Meta(max_length=MOST_WHY_CHARS)]
+    clears: bool = True  # plainly. If not, starting over must repeat nothing that adds rows
 
 
 class Changing(_Step):

@@ -156,10 +156,15 @@ def path_digest(path: bytes) -> bytes:
 
 
 UNSEEN_FILES = path_digest(b"")  # stands for any, such as a static program's
-# These stand for what has no path: any table or service, any object, variables and the like, and
-# the fact that a change was one that a repeat would add to.
-SERVERS, OBJECTS, SHARED, ADDED = "<servers>", "<objects>", "<shared>", "<added>"
+# These stand for what has no path: any table or service, any object, and the fact that a change was
+# one that a repeat would add to. A path with a slash at its end stands for anything below it.
+SERVERS, OBJECTS, ADDED = "a table or a service", "any object", "<added>"
 MOST_WROTE = 4096 * len(UNSEEN_FILES)  # for one task
+
+
+def shared(name: str) -> str:
+    """What stands for it in `Done.wrote`."""
+    return f"the variable, event, queue or dataset {name!a:.500}"
 
 
 def reaches(changed: Collection[bytes], wrote: Set[bytes]) -> bool:

@@ -11,6 +11,7 @@ from functools import cache
 
 # Changes. Each waits for the driver's consent. An empty path stands for anything.
 NEW, WRITTEN, APPENDED, REMOVED = b"NWAR"
+UNCLEAR = ord("M")  # a change that may or may not clear what was there
 CONNECTING = ord("P")  # with the process, which may be a program that clears a bucket or a table
 BLIND = ord("B")  # with a program that it is starting, of which the gate will see nothing
 # Until the next CLEARING, what goes from that folder is older than the script.

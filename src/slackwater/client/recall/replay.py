@@ -26,8 +26,8 @@ from slackwater.dask_compat.diverting import divert
 from slackwater.protocol.clients import Submit
 from slackwater.protocol.recall import MOST_RECORDED, Earlier, Past
 from slackwater.protocol.scripts import CHANGES_VARIABLE, REPLAY_VARIABLE
-from slackwater.protocol.tasks import SHARED
-from slackwater.system.changes import REMOVED, SUBMITTED, tell_driver
+from slackwater.protocol.tasks import shared
+from slackwater.system.changes import REMOVED, SUBMITTED, UNCLEAR, tell_driver
 from slackwater.system.imports import after_import
 from slackwater.system.portable import after_fork
 from slackwater.system.versions import digest_of
@@ -183,16 +183,16 @@ def _digest(value: Any) -> int:
     return digest_of(os.urandom(8) if seen.is_nameless else seen.digest, seen.code)
 
 
-def note_shared(step: Any) -> None:
+def note_shared(step: Any, is_queued: bool) -> None:
     """A change to a variable, a queue or an event. Setting an event takes nothing back."""
     item = getattr(step, "item", None)
     if current is not None and (item is None or item.data):
-        note_undoing()
+        tell_driver(UNCLEAR if is_queued else REMOVED, shared(step.name))
         with current.lock:
             current.set_up = digest_of(current.set_up, step.name, item and item.data)
 
 
-def note_undoing() -> None:
-    """The script is about to change shared state, which its tasks may have changed too."""
-    if current is not None:
-        tell_driver(REMOVED, SHARED)
+def note_undoing(*datasets: str) -> None:
+    """The script is about to change these, which its tasks may have changed too."""
+    for name in datasets if current else ():
+        tell_driver(REMOVED, shared(name))

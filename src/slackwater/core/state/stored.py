@@ -202,6 +202,7 @@ class StoredScript(Struct, array_like=True):
     undone: str = ""  # why
     changed: bytes = b""  # see `protocol.scripts.Changing`
     once: str = ""  # a task so marked that its clients have submitted, and its record lacks
+    has_cleared: bool = True  # see `protocol.scripts.Undone`
 
 
 class StoredCache(Struct, array_like=True):

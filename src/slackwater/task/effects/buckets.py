@@ -88,6 +88,8 @@ class Buckets:
     def _will_change(self, path: str, is_folder: bool = False) -> None:
         writes.note_changed(OBJECTS)
         writes.note_changed(path.rstrip("/") if is_folder else path)
+        if is_folder:
+            writes.note_changed(path.rstrip("/") + "/")
 
     def _at_risk(self, server: str, operation: str, request: Any) -> list[dict[str, Any]]:
         if not self._effects.is_fenced:

@@ -11,11 +11,11 @@ from typing import Any
 from slackwater.protocol.scripts import CHANGES_VARIABLE
 from slackwater.protocol.tasks import SERVERS
 from slackwater.system import writes
-from slackwater.system.changes import REMOVED, WRITTEN, log_write, tell_driver
+from slackwater.system.changes import REMOVED, UNCLEAR, WRITTEN, log_write, tell_driver
 from slackwater.system.imports import after_import
 from slackwater.task.effects.buckets import Buckets
 from slackwater.task.effects.databases import IN_FILES, Databases
-from slackwater.task.effects.statements import changes_of
+from slackwater.task.effects.statements import changes_of, clears
 
 
 def _log(name: str, version: str = "") -> None:
@@ -27,7 +27,7 @@ def _log(name: str, version: str = "") -> None:
 
 class _Buckets(Buckets):
     def _will_change(self, path: str, is_folder: bool = False) -> None:
-        tell_driver(REMOVED, "" if is_folder else path)
+        tell_driver(REMOVED, path.rstrip("/") + "/" if is_folder else path)
 
     def _note_made(self, server: str, path: str, version: str = "") -> None:
         if not path.endswith("/"):
@@ -44,7 +44,7 @@ class _Databases(Databases):
     def _check(self, server: object, text: str, dialect: str, tables: Any) -> set[object]:
         """The gate sees the files of those that have no server."""
         if dialect not in IN_FILES and not all(each.is_new for each in changes_of(text, dialect)):
-            tell_driver(REMOVED, SERVERS)
+            tell_driver(REMOVED if clears(text, dialect) else UNCLEAR, SERVERS)
             _log("a table")
         return set()
 

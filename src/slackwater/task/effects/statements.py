@@ -56,6 +56,12 @@ def changes_of(text: str, dialect: str = "", tables: Tables | None = None) -> It
         yield from _changes(words, tables)
 
 
+def clears(text: str, dialect: str) -> bool:
+    """Whether it plainly removes rows."""
+    statements = _statements(text, dialect)
+    return any(each.startswith(("drop ", "truncate ", "delete ")) for each in statements)
+
+
 def _statements(text: str, dialect: str) -> Iterator[str]:
     opaque = _MYSQL if dialect in ("mysql", "mariadb") else _STANDARD
     for statement in opaque.sub(_plain, text).lower().split(";"):

@@ -141,7 +141,7 @@ class Effects:
         page = self._allowance.page
         return bool(page.files_left > 0 or (page.has_appended and not keeps_results))
 
-    def changed_files(self, sets_up: bool = False) -> bytes:
+    def changed_files(self, sets_up: bool, is_repeatable: bool) -> bytes:
         """See `Done.wrote`. Set-up's programs and requests are taken to clear nothing."""
         page, changed = self._allowance.page, self._allowance.page.changed
         if not (changed.size or page.effects):
@@ -153,12 +153,17 @@ class Effects:
         for log in logs:
             names[log.removesuffix(next(filter(log.endswith, _LOGS)))] = None
             names |= {ADDED.encode(): None} if page.effects else {}
+        for folder in [] if sets_up else [each.rpartition(b"/")[0] for each in names]:
+            while folder and (below := folder + b"/") not in names:
+                names[below], folder = None, folder.rpartition(b"/")[0]
         if changed.size > len(changed.text) or len(names) * len(UNSEEN_FILES) > MOST_WROTE:
             names = {each: None for each in (b"", ADDED.encode()) if not each or each in names}
         if page.has_sent and not sets_up:
             names |= dict.fromkeys((SERVERS.encode(), ADDED.encode()))
         if page.has_appended and page.effects:
             names[ADDED.encode()] = None
+        if is_repeatable:
+            names.pop(ADDED.encode(), None)
         changed.size = 0
         return b"".join(map(path_digest, names))
 

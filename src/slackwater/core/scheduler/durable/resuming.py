@@ -12,7 +12,7 @@ from slackwater.core.state.records import Task
 from slackwater.core.state.stored import Shelf
 from slackwater.protocol.base import Cause
 from slackwater.protocol.scripts import MOST_CHANGED
-from slackwater.protocol.tasks import digests_in, reaches
+from slackwater.protocol.tasks import ADDED, digests_in, path_digest, reaches
 
 _MEANWHILE = "it had changed files or objects that its tasks may have been writing"
 
@@ -30,17 +30,18 @@ class Resuming:
         record = self._durable.named.records.get(key)
         return record.written_since(self._rows[key].first_run) if record else set()
 
-    def undo(self, key: int, why: str) -> None:
+    def undo(self, key: int, why: str, clears: bool = True) -> None:
         """No work of its runs so far stands, nor any more of the present one's."""
         if (script := self._rows[key]).first_run <= script.runs:
-            self._change(key, first_run=script.runs + 1, undone=why, changed=b"", removals={})
+            fields = {"undone": why, "has_cleared": clears, "changed": b"", "removals": {}}
+            self._change(key, first_run=script.runs + 1, **fields)
 
     def changing(self, key: int, digests: bytes) -> None:
         """Its tasks have ended by the time of its next run, which is when this is judged."""
         script = self._rows[key]
         changed = b"".join(dict.fromkeys(digests_in(script.changed + digests)))
         if len(changed) > MOST_CHANGED:
-            self.undo(key, _MEANWHILE)
+            self.undo(key, _MEANWHILE, clears=False)
         elif changed != script.changed and script.first_run <= script.runs:
             self._change(key, changed=changed)
 
@@ -52,14 +53,32 @@ class Resuming:
         """Comes between two runs. Gives the reason, if there may be no next."""
         script = self._rows[key]
         if script.removals or reaches(digests_in(script.changed), self.written(key)):
-            self.undo(key, _MEANWHILE)
+            self.undo(key, _MEANWHILE, clears=bool(script.removals))
         script = self._rows[key]
-        if script.first_run <= script.runs or not (once := self._begun_once(key)):
+        if script.first_run <= script.runs:
+            return ""
+        if once := self._begun_once(key):
+            harm = f"the `once` task {once}"
+        elif not script.has_cleared and (adder := self._adder(key)):
+            harm = f"the rows or requests of the task {adder}"
+        else:
             return ""
         return (
-            f"It can't resume, as {script.undone}, and starting over could repeat the `once` task "
-            f"{once}. Check what that did, and submit a script for the rest"
+            f"It can't resume, as {script.undone}, and starting over could repeat {harm}. Check "
+            "what that did, and submit a script for the rest"
         )
+
+    def adds(self, key: int) -> bool:
+        """Whether that task was seen to do what a repeat would add to."""
+        return path_digest(ADDED.encode()) in digests_in(self._cluster.wrote.get(key, b""))
+
+    def _adder(self, key: int) -> str:
+        record = self._durable.named.records.get(key)
+        batches = record.batches.values() if record else ()
+        keys = (
+            each for named in batches for each in named.batch.keys if each in self._cluster.wrote
+        )
+        return next((self._cluster.tasks[each].name for each in keys if self.adds(each)), "")
 
     def is_spent(self, task: Task) -> bool:
         """Whether it is marked `once`, and may have begun."""

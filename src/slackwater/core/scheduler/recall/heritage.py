@@ -18,7 +18,7 @@ from slackwater.core.state.specs import Specs
 from slackwater.protocol.base import Cause, session_of
 from slackwater.protocol.clients import Submit
 from slackwater.protocol.recall import FORM_BYTES, MOST_RECORDED, Changed, Finding, Past
-from slackwater.protocol.tasks import ADDED, digests_in, path_digest, reaches
+from slackwater.protocol.tasks import digests_in, reaches
 
 MOST_SAVED, LEAST_SAVED = 256 * MIB, 64 * KIB  # of what one fetches, in all and each
 # For which a task that was running when its script was lost may go on, before the next run begins.
@@ -26,7 +26,6 @@ GRACE_SECONDS, ONCE_SECONDS = 10.0, 3_600.0
 
 UNRECORDED = "it submitted tasks from another process, or more than the scheduler can keep track of"
 BY_SET_UP = "its plugin or its call of `run` changed what its tasks had written"
-_ADDED = path_digest(ADDED.encode())
 
 Entry = tuple[int, int]  # a key and a basis
 Entered = tuple[Task, bytes, int]  # with its name and its basis
@@ -96,7 +95,7 @@ class Heritage:
                 if its.once and not (its.alone or its.is_call):
                     self._resuming.note_once(script, name)
             if self.is_own(script, session):
-                self._resuming.undo(script, UNRECORDED)
+                self._resuming.undo(script, UNRECORDED, clears=False)
 
     def _restartable(self, session: Session) -> list[int]:
         """The scripts that it is a client of, or is in a task of."""
@@ -187,7 +186,7 @@ class Heritage:
 
     def _adds(self, task: Task) -> bool:
         is_append = task.options is not None and task.options.opens
-        return is_append or _ADDED in digests_in(self._cluster.wrote.get(task.key, b""))
+        return is_append or self._resuming.adds(task.key)
 
     def changed(self, script: int, sent: list[int]) -> Changed:
         record = self._named.records.get(script)

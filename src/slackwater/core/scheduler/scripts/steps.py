@@ -67,9 +67,9 @@ class Scripts:
                 self._check_runner(key, runner)
                 self.drivers.change(key, code=code)
                 self.drivers.stop_clock(key, seconds)
-            case steps.Undone(key, runner, why):
+            case steps.Undone(key, runner, why, clears):
                 self._check_runner(key, runner)
-                self.drivers.resuming.undo(key, why)
+                self.drivers.resuming.undo(key, why, clears)
             case steps.Changing(key, runner, digests):
                 self._check_runner(key, runner)
                 self.drivers.resuming.changing(key, digests)
