@@ -60,9 +60,7 @@ takes 121 runs.
 - One plain clearing is taken for the script's word that it is safe to start over. If it removes one
   of its tasks' files, their appends to another are repeated, after a notice.
 - A plugin or `client.run` is judged after it has made its change.
-- What the script's own process sends through an unwatched driver or native library, or as a `POST`,
-  is not seen. Taking each such request for a clearing would repeat the appends of every script that
-  only reads that way.
+- What the script sends through a driver that is not watched [is not seen](bugs/scripts-bare-driver-clears-unseen.md).
 - A script that exits while its worker is cut off still runs again, but then resumes to its end.
 - Stored: `Submit.notes` and `Submit.dropped`, and five fields of a script's row. Older rows need no
   conversion.

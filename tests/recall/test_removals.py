@@ -1,5 +1,7 @@
 """What a script removes must be made again in its next run, whenever it is lost."""
 
+import socket
+
 import pytest
 
 from .test_restarts import STARTS_OVER, night, shared_fleet  # noqa: F401
@@ -64,7 +66,7 @@ def test_a_removal_is_on_record_before_it_happens(night, removal):  # noqa: F811
             (FOLDER / "out").mkdir(exist_ok=True)
             append(FOLDER / "out" / name, "row")
             ran(name)
-            subprocess.run("true")  # which may have sent anything
+            __import__("http.client").client.HTTPConnection("127.0.0.1", 1).putrequest("PUT", "/")
             slackwater.get_client().publish_dataset(**{{name: 1}}, override=True)
             slackwater.system.writes.note_changed(f"lake/{{name}}")  # as an upload does
             return FOLDER / "out" / name
@@ -103,6 +105,8 @@ def test_so_is_that_of_its_own_file_which_a_task_has_filled(night, tmp_path):  #
 
 UNCLEAR = {
     "program": "subprocess.run([sys.executable, '-c', CONNECT])",
+    "request": "HTTPConnection('127.0.0.1', 1).putrequest('POST', '/')",
+    "native": "ctypes.CDLL(None).connect(socket.socket().detach(), b'\\2' + bytes(15), 16)",
     "append": "append(FOLDER / 'rows', 'end')",
     "queue": "slackwater.Queue(str(FOLDER)).get()",
 }
@@ -112,14 +116,15 @@ UNCLEAR = {
 def test_a_change_that_may_clear_nothing_is_no_cause_to_add_rows_again(night, change):  # noqa: F811
     runs = night(
         f"""
-        import subprocess
+        import ctypes, socket, subprocess
+        from http.client import HTTPConnection
 
         CONNECT = "import socket; socket.socket().connect_ex(('127.0.0.1', 1))"
 
         def write():
             ran("write")
             append(FOLDER / "rows", "row")
-            subprocess.run("true")
+            HTTPConnection("127.0.0.1", 1).putrequest("POST", "/")
             slackwater.Queue(str(FOLDER)).put(1)
 
         client.submit(write).result()
@@ -132,18 +137,42 @@ def test_a_change_that_may_clear_nothing_is_no_cause_to_add_rows_again(night, ch
     assert runs == ["write"]
 
 
-def test_nor_is_one_to_another_folder_or_variable(night):  # noqa: F811
+def test_nor_is_one_to_another_folder_variable_or_service(night):  # noqa: F811
     runs = night(
         """
+        from http.client import HTTPConnection
+
         def write():
             ran("write")
             append(FOLDER / "rows", "row")
             slackwater.Variable("latest").set(1)
+            HTTPConnection("127.0.0.1", 1).putrequest("POST", "/")
 
         client.submit(write).result()
         (FOLDER / "scratch").mkdir(), (FOLDER / "scratch").rename(FOLDER / f"old{RUN}")
         slackwater.Variable("done").set(True)
+        HTTPConnection("127.0.0.2", 1).putrequest("POST", "/")
         lose()
         """
     )
     assert runs == ["write"]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/scripts-bare-driver-clears-unseen.md")
+def test_a_table_that_the_script_clears_over_a_bare_socket_is_filled_again(night):  # noqa: F811
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        runs = night(
+            f"""
+            import socket
+
+            def send(command):
+                with socket.create_connection({server.getsockname()}) as link:
+                    link.sendall(command.encode())
+                ran(command)
+
+            send("clear")
+            client.submit(send, "fill").result()
+            lose()
+            """
+        )
+    assert runs.count("fill") == runs.count("clear")

@@ -167,6 +167,11 @@ def shared(name: str) -> str:
     return f"the variable, event, queue or dataset {name!a:.500}"
 
 
+def service(host: object) -> str:
+    """Likewise."""
+    return f"the service at {host}"
+
+
 def reaches(changed: Collection[bytes], wrote: Set[bytes]) -> bool:
     """Whether a change to those may undo some of these. Both have digests as in `Done.wrote`."""
     is_unknown = UNSEEN_FILES in changed or UNSEEN_FILES in wrote

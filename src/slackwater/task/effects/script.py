@@ -9,7 +9,7 @@ from types import SimpleNamespace
 from typing import Any
 
 from slackwater.protocol.scripts import CHANGES_VARIABLE
-from slackwater.protocol.tasks import SERVERS
+from slackwater.protocol.tasks import SERVERS, service
 from slackwater.system import writes
 from slackwater.system.changes import REMOVED, UNCLEAR, WRITTEN, log_write, tell_driver
 from slackwater.system.imports import after_import
@@ -49,14 +49,18 @@ class _Databases(Databases):
         return set()
 
 
-def _watch_deletes(module: Any) -> None:
+def _watch_requests(module: Any) -> None:
     """Those of botocore, which has connections of its own, are judged by their objects."""
     send = module.HTTPConnection.putrequest
 
     @wraps(send)
     def tell_and_send(connection: Any, method: Any, *args: Any, **kwargs: Any) -> Any:
-        if str(method).upper() == "DELETE" and type(connection).__module__ != "botocore.awsrequest":
-            tell_driver(REMOVED, SERVERS)
+        verb = "" if type(connection).__module__ == "botocore.awsrequest" else str(method).upper()
+        if verb == "DELETE":
+            tell_driver(REMOVED, service(connection.host))
+            tell_driver(UNCLEAR, SERVERS)
+        elif verb in ("PUT", "POST", "PATCH"):
+            tell_driver(UNCLEAR, service(connection.host))
         return send(connection, method, *args, **kwargs)
 
     module.HTTPConnection.putrequest = tell_and_send
@@ -73,5 +77,5 @@ def watch() -> None:
     )
     _Buckets(unfenced)
     _Databases(unfenced)
-    after_import("http.client", _watch_deletes, needed_by="http.client")
+    after_import("http.client", _watch_requests, needed_by="http.client")
     after_import("logging", _exempt_logs, needed_by="logging")

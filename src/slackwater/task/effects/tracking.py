@@ -22,10 +22,11 @@ from contextvars import ContextVar
 from functools import partial, wraps
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 
 from slackwater.protocol.base import REPLAYS, Fence
 from slackwater.protocol.slots import stand_ins_of
-from slackwater.protocol.tasks import ADDED, MOST_WROTE, SERVERS, UNSEEN_FILES, path_digest
+from slackwater.protocol.tasks import ADDED, MOST_WROTE, SERVERS, UNSEEN_FILES, path_digest, service
 from slackwater.system import listings, writes
 from slackwater.system.gate_page import GATE_VARIABLE
 from slackwater.system.imports import after_import
@@ -242,6 +243,9 @@ class Effects:
         def note_and_send(sender: Any, method: Any, *args: Any, **kwargs: Any) -> Any:
             if str(method).upper() in _CHANGING:
                 self.note_send()
+                if not _is_guarded.get():  # a session has the address in its request
+                    host = getattr(sender, "host", None) or urlsplit(str(args and args[0])).hostname
+                    writes.note_changed(service(host))
                 claims.note_request(sender, str(method).upper(), args[0] if args else "?")
             return send(sender, method, *args, **kwargs)
 
