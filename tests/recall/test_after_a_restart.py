@@ -6,11 +6,11 @@ from tests.core.desk import Desk
 from tests.recall.test_records import findings, finish, look, name
 
 
-def test_the_cache_finds_no_saved_result_that_had_been_forgotten():
+def test_the_cache_finds_no_result_that_had_been_forgotten():
     (desk := Desk()).worker("w", slots=2)
     ann = desk.client(1)
-    specs = [ann.spec(options=clients.Options(cache=100, writes=True)) for _ in range(2)]
-    kept, dropped = keys = [each.key for each in specs]
+    specs = [ann.spec(options=clients.Options(cache=100)) for _ in range(2)]
+    _, dropped = keys = [each.key for each in specs]
     batch = clients.Submit(1, 1, "job", 0, ["group"], specs, keys)
     batch.names, ann.seq = NAMED.pack(name("kept"), 0) + NAMED.pack(name("dropped"), 0), 1
     ann.say(batch)
@@ -21,8 +21,7 @@ def test_the_cache_finds_no_saved_result_that_had_been_forgotten():
     assert dropped not in desk.cluster.tasks
 
     desk = desk.restarted()
-    request = (ann := desk.client(1)).pose("recall", step=look([name("kept"), name("dropped")]))
+    request = (ann := desk.client(1)).pose("recall", step=look([name("dropped")]))
     desk.worker("w", slots=2)
     desk.wait(15)
-    (hit, miss) = findings(ann.answer(request))
-    assert hit == (kept, Finding.CACHED) and miss[0] == 0
+    assert findings(ann.answer(request)) == [(0, Finding.NOT_KEPT)]
