@@ -98,7 +98,7 @@ class Engine:
         self.leases = states.strays.leases
         self.failures = failures = Failures(cluster, facts, states, self.quota)
         forgetting = Forgetting(cluster, states)
-        self._contents, self.to_forget = forgetting.contents, forgetting.candidates
+        self._contents = forgetting.contents
         self.lifecycle = lifecycle = Lifecycle(cluster, states, failures, forgetting)
         checkpoints.hedge = partial(remake_silent, cluster, lifecycle)
         self.environments = Environments(cluster, placement, reservations, lifecycle, failures)

@@ -42,7 +42,6 @@ class Recall:
         self._durable = durable
         self._claims: dict[tuple[Session, int], _Claim] = {}
         self._digests: dict[int, tuple[str, list[str]]] = {}  # of uploaded files, by version
-        self._has_forgotten = False  # what a restart rebuilt, though its saved file may have gone
 
     def answer(self, asker: Session, step: steps.Step) -> Order:
         if (script := getattr(step, "script", 0)) and not self.heritage.is_own(script, asker):
@@ -81,7 +80,7 @@ class Recall:
             index = yield from self.heritage.index(look.script, look.run)
             index.askers[asker] = None
         wanted = {name for name, is_cached in zip(names, look.cached, strict=True) if is_cached}
-        while self._is_claimed(asker, wanted) or self._may_be_gone(asker, wanted):
+        while self._is_claimed(asker, wanted):
             yield
         claim.since, claim.wanted = self._cluster.now, wanted
         cache, findings = self._durable.named.cache_of(asker.user), bytearray()
@@ -106,13 +105,6 @@ class Recall:
         undone = self.heritage.undone(look.script, look.run) if index else ""
         return steps.Found(bytes(findings), undone)
 
-    def _may_be_gone(self, asker: Session, wanted: set[bytes]) -> bool:
-        """A restart brings back the forgotten tasks of each batch, until it forgets them again."""
-        if self._has_forgotten or not (cache := self._durable.named.caches.get(asker.user)):
-            return False
-        found = self._cluster.results([cache.keys[each] for each in wanted if each in cache.keys])
-        return not all(each.holds for each in found)
-
     def _is_claimed(self, asker: Session, wanted: set[bytes]) -> bool:
         """Whether another submission of its user's is about to bring some of these."""
         since = self._cluster.now - PATIENCE_SECONDS
@@ -136,8 +128,6 @@ class Recall:
             self.heritage.lost(session)
 
     def tick(self) -> None:
-        if not (self._has_forgotten or self._cluster.recovering):
-            self._has_forgotten = not (self._engine.lifecycle.letting_go or self._engine.to_forget)
         if self._engine.storing.is_on and not self._cluster.recovering:
             self.caching.tick()
 
