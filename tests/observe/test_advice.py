@@ -170,9 +170,21 @@ def test_a_stage_is_shown_while_a_later_one_may_take_any_time():
         if count == 55:
             assert job.stage.left == pytest.approx(4.5, abs=0.5)
             assert re.fullmatch(
-                r"Stage read: 55%, about \d s left; then 1 more stage", notes_on(job).stage
+                r"Stage read: 55%, about \d s left in it; then 1 more stage", notes_on(job).stage
             )
     finish(desk, reads[-1].key, 0.1)
     assert notes_on(report(desk).job).stage == "Stage merge: 0%"
     finish(desk, specs[100].key, 20.0)
     assert not notes_on(job := report(desk).job).stage and job.left > 40
+
+
+def test_long_names_of_two_stages_stay_apart():
+    desk, ann = started("a")
+    specs = [ann.spec() for _ in range(20)] + [replace(ann.spec(), group=1) for _ in range(20)]
+    names = ["read+" * 20, "read+" * 20 + " #2"]
+    ann.change(clients.Submit, 1, "job", 40, names, specs, [each.key for each in specs])
+    finish(desk, specs[0].key, 0.1)
+    job, shown = report(desk).job, set()
+    for job.stage.name in names:
+        shown.add(notes_on(job).stage)
+    assert len(shown) == 2

@@ -52,8 +52,11 @@ def stage_text(job: JobView) -> str:
     if not (job.is_guess and (stage := job.stage)):
         return ""
     later = f"; then {count_text(stage.to_come, 'more stage')}" if stage.to_come else ""
-    name = stage.name if len(stage.name) <= STAGE_CHARS else f"{stage.name[: STAGE_CHARS - 3]}..."
-    return f"Stage {name}: {_share_text(stage.done, stage.left)}{later}"
+    name, half = stage.name, STAGE_CHARS // 2
+    if len(name) > STAGE_CHARS:  # its end has the number that tells it from a namesake
+        name = f"{name[: half - 3]}...{name[-half:]}"
+    within = "" if stage.left is None else " in it"
+    return f"Stage {name}: {_share_text(stage.done, stage.left)}{within}{later}"
 
 
 def _share_text(done: float, left: float | None) -> str:

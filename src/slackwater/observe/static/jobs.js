@@ -28,7 +28,7 @@ export function drawJobs(jobs, notes) {
   };
   const said = ({ id }) => [...lines(notes[id].faults, "error"), ...lines(notes[id].remarks, "remark-line")];
   const bar = (job) => [
-    element("progress", { className: job.state, max: 1, ...(job.is_guess ? {} : { value: job.done }), ariaLabel: "Work done" }),
+    element("progress", { className: job.state, max: 1, value: job.is_guess ? job.finished / job.tasks : job.done, ariaLabel: "Work done" }),
     ...(job.state === "running" ? [element("span", { className: "note" }, notes[job.id].progress)] : []),
     ...lines([notes[job.id].stage].filter(Boolean), "note"),
   ];
