@@ -421,7 +421,7 @@ def test_each_client_finds_the_answer_of_its_own_archive(connect, tmp_path):
 def test_a_colleagues_new_archive_counts(connect, tmp_path):
     client, colleague = connect(), connect("colleague")
     for rate in range(2):
-        with zipfile.ZipFile(path := tmp_path / "team_libs.zip", "w") as archive:
+        with zipfile.ZipFile(path := tmp_path / f"{tmp_path.name}.zip", "w") as archive:
             archive.writestr("team_prices.py", f"RATE = {rate}\n")
         colleague.upload_file(path)
         assert cached(client, rate_of, "team_prices")[0] == rate
