@@ -54,6 +54,20 @@ def test_an_edit_does_not_reach_a_job_that_is_under_way(connect, edit, tmp_path)
     assert set(client.gather(earlier)) == {1}
 
 
+@pytest.mark.parametrize("how", ["import", "reload"])
+def test_a_task_runs_the_module_that_it_has_just_written(connect, modules, how):
+    def generate(rate):
+        (modules / f"generated_{how}.py").write_text(f"RATE = {rate}")
+        importlib.invalidate_caches()
+        if how == "import":
+            sys.modules.pop("generated_import", None)
+        module = importlib.import_module(f"generated_{how}")
+        return (importlib.reload(module) if how == "reload" else module).RATE
+
+    client = connect()
+    assert [client.submit(generate, each).result() for each in range(4)] == [0, 1, 2, 3]
+
+
 def test_an_equal_call_is_another_after_a_reload(connect, edit):
     client = connect()
     first = client.submit(edit(1).rate)

@@ -7,6 +7,7 @@ that its processes have imported, and a process that has another version gives w
 from __future__ import annotations
 
 import os
+import sys
 import time
 from contextlib import suppress
 from importlib.machinery import ExtensionFileLoader, SourceFileLoader
@@ -16,6 +17,7 @@ from typing import Any, NamedTuple
 
 from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
+from slackwater.system import writes
 from slackwater.system.versions import code_in, is_installed, package_digest, status_of, version_of
 
 
@@ -80,7 +82,7 @@ class OnDisk:
         get_code, create = SourceFileLoader.get_code, ExtensionFileLoader.create_module
 
         def get_its_version(loader: Any, name: str) -> Any:
-            if earlier := self._note(loader, may_be_earlier=True):
+            if earlier := self._note(loader, may_be_earlier=_is_import(loader)):
                 return loader.source_to_code(earlier, loader.path)
             return get_code(loader, name)
 
@@ -97,16 +99,21 @@ class OnDisk:
         if is_installed(path) or path.startswith(self._uploads) or not (status := status_of(path)):
             return None
         self._until = min(self._until, time.monotonic())
-        earlier = self._earlier(path, status) if may_be_earlier else None
+        is_own_work = (
+            writes.page and os.fsencode(os.path.realpath(path)) in writes.page.changed.listed()
+        )
+        earlier = self._earlier(path, status) if may_be_earlier and not is_own_work else None
         source = earlier or _read(path)
         if may_be_earlier and not earlier:
             self._keep_copy(path, status, source)
-            _remove_old_bytecode(path, status)
+        _remove_old_bytecode(path, status)
         place = path
         for _ in range(loader.name.count(".") + os.path.basename(path).startswith("__init__.")):
             place = os.path.dirname(place)
         loaded = _Loaded(place, xxh3_64_intdigest(source), 0 if earlier else version_of(status))
-        self._loaded.setdefault(top, {})[path] = self._own[path] = loaded
+        self._loaded.setdefault(top, {})[path] = loaded
+        if loader.name in sys.modules or not path.endswith(".py"):  # so it serves later tasks
+            self._own[path] = loaded
         self._digests.pop(place, None)
         self.loads += 1
         return earlier
@@ -135,6 +142,12 @@ class OnDisk:
             past = [each for each in times if _monotonic(each) <= self._submitted]
             return _read(f"{self._folder_for(path)}/{past[-1] if past else times[0]}")
         return None
+
+
+def _is_import(loader: Any) -> bool:
+    """And not a task's own `reload` or `exec_module`, which asks for the file as it is."""
+    spec = getattr(sys.modules.get(loader.name), "__spec__", None)
+    return bool(getattr(spec, "_initializing", False))
 
 
 def _monotonic(nanoseconds: int) -> float:
