@@ -20,6 +20,9 @@ Each run carries its age, so no two machines' clocks are compared, except a file
 worker's. A worker keeps a copy of each version that it imports. A process looks at its modules' files
 only for a task that was submitted since its last look, and gives way to a new one if any differs.
 
+A first version also gave the copy to a task that had just written the module itself, or that called
+`reload`. Those now get the file.
+
 ## Costs
 
 One number in each run, and one `stat` for each of the user's imported modules at each new

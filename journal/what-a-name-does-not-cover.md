@@ -38,9 +38,10 @@ that follows it. So a wrong guess costs time.
 - **A process remembers.** With `lru_cache` on a loader, only the first task reads the model. So an
   uncovered read leaves a doubt in its process. A later task gets a new process, unless it would only
   load the same again, in which case it is not kept. Set-up's reads are remembered likewise.
+  So are the first covered ones, and a task that is sent a later version of one gets a new process.
 - **A running task is shared.** It may have read its file before the second submission changed that.
   So an uncovered run that was shared is run once more, unless it had side effects.
-- **Libraries look around.** Of 42 ordinary jobs that ran, 9 were not kept or named at first. Two were
+- **Libraries look around.** Of 42 ordinary jobs that ran, 10 were not kept or named at first. Two were
   our own searches of a result's strings. SQLite looks for its journal, Numba for its settings and
   polars for its spill folder. Those are now covered or left out. `read_hdf` and joblib's processes
   are still not kept, as a new Python lists its import path. Zarr on S3 had no name before, either.

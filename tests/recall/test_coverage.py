@@ -1,5 +1,6 @@
 """What a task's name does not cover is not kept, and all else is."""
 
+import functools
 import glob
 import importlib
 import os
@@ -343,6 +344,27 @@ def test_what_a_module_has_kept_of_a_file_is_not_cached(connect, tmp_path, modul
         answer, outcomes = cached(client, convert, "once more", *given)
         assert answer == "new" or any(why.startswith(UNCOVERED) for why in outcomes)
         assert given or HITS not in outcomes
+
+
+@pytest.mark.parametrize("is_on_s3", [False, True])
+def test_what_a_library_has_kept_of_a_given_file_is_not_used_once_that_changes(
+    connect, tmp_path, is_on_s3
+):
+    def load_once(file):
+        kept = vars(functools).setdefault("loaded_rates", {})
+        if file.path not in kept:
+            with file as opened:
+                kept[file.path] = opened.read()
+        return kept[file.path]
+
+    with S3() as s3:
+        url, options = ("s3://bucket/rates", s3.options) if is_on_s3 else (tmp_path / "rates", {})
+        client, file = connect(), fsspec.open(str(url), **options)
+        for text in (b"old", b"new"):
+            file.fs.pipe(file.path, text)
+            with dask.annotate(cache=True):
+                futures = client.map(lambda it, _: load_once(it), [file] * 8, range(8))
+            assert set(client.gather(futures)) == {text}
 
 
 class Rates(WorkerPlugin):

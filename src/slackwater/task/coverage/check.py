@@ -7,8 +7,10 @@ those that read something uncovered leaves a *doubt*, which a new process is fre
 from __future__ import annotations
 
 import os
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from itertools import chain, islice
 from typing import NamedTuple
 
 from slackwater.protocol.base import session_of
@@ -20,7 +22,8 @@ from slackwater.task.coverage import files, looks, remote
 from slackwater.task.coverage.looks import Kind, Look
 from slackwater.task.setup import SetUp
 
-MOST_HELD = 64  # files of a process's first tasks, which is when a model or a table is loaded
+FIRST_READS = 16  # of some functions in a process, which is when they load a model or a table
+MOST_HELD = 512
 _ANY = -1  # in place of `Cover.functions`: the user's modules and the worker serve any task
 _NO_COVER = Cover()
 
@@ -36,7 +39,9 @@ class Check:
         self._setup, self._modules = setup, setup.code.on_disk
         self._places = files.Places(scratch)
         self._doubts: dict[int, _Doubt] = {}  # by the functions whose libraries may have kept it
-        self._held: dict[str, int] = {}  # covered files that the user's modules may have kept
+        self._held: dict[Look, int] = {}  # covered reads that it may have kept, with their versions
+        self._reads = Counter[int]()  # among those, by `Cover.functions`
+        self._changed = 0, list[Look]()  # those that may have changed, as of a submission
         # By a plugin's source, or the session that called `run`: each look, with its version then.
         self._of_set_up: dict[str | int, dict[Look, int]] = {}
         self.listed = looks.listed
@@ -55,9 +60,7 @@ class Check:
         finally:
             made = (each for each in found if each.kind == Kind.MAKES)
             for look in (*made, *self._data_in(found)):
-                tag = digest_of(looks.tags.get(look.place)) if look.kind == Kind.OBJECT else 0
-                versions = self._of_set_up.setdefault(owner, {})
-                versions[look] = tag or version_of(status_of(look.place))
+                self._of_set_up.setdefault(owner, {})[look] = _version_of(look)
 
     def is_unfit_for(self, order: Execute) -> bool:
         """Not for a task like the one that left a doubt, which would only load the same again."""
@@ -96,9 +99,7 @@ class Check:
                 self._doubts[keeper] = _Doubt(stray, cover, session_of(order.key))
             return _text_of(stray)
         outdated = self._outdated(cover)
-        for look in data[: MOST_HELD - len(self._held)] if may_hold else ():
-            if look.kind == Kind.READS:
-                self._held.setdefault(look.place, version_of(status_of(look.place)))
+        self._note_held(data, cover)
         if earlier:
             return f"followed one that {_text_of(earlier[0].look)}"
         for versions in of_set_up:
@@ -113,8 +114,24 @@ class Check:
     def _outdated(self, cover: Cover) -> str:
         """A module or a file that this process may have in another version."""
         modules = (self._modules.differing(*each) for each in cover.modules.items())
-        changed = (path for path, was in self._held.items() if version_of(status_of(path)) != was)
-        return next(filter(None, modules), "") or next(changed, "")
+        if self._changed[0] != cover.submission:
+            changed = (e for e, was in self._held.items() if not _is_as_then(e, was, _NO_COVER))
+            self._changed = cover.submission, list(changed)
+        given = (each for each in self._changed[1] if self._is_covered(each, cover))
+        stale = (e.place for e in given if not _is_as_then(e, self._held.get(e, 0), cover))
+        return next(filter(None, modules), "") or next(stale, "")
+
+    def _note_held(self, data: list[Look], cover: Cover) -> None:
+        tagged = (
+            e for e in data if e.kind == Kind.OBJECT and _is_as_then(e, _version_of(e), cover)
+        )
+        reads = chain((each for each in data if each.kind == Kind.READS), tagged)
+        for look in islice(reads, FIRST_READS - self._reads[cover.functions]):
+            if look not in self._held:
+                self._held[look] = _version_of(look)
+                self._reads[cover.functions] += 1
+        while len(self._held) > MOST_HELD:
+            del self._held[next(iter(self._held))]
 
     def _data_in(self, found: Iterable[Look]) -> Iterator[Look]:
         """Leaves out what is nobody's data, and what it had made itself or went on to make."""
@@ -143,6 +160,13 @@ class Check:
             case Kind.IMPORTS:
                 return look.place in cover.modules
         return False
+
+
+def _version_of(look: Look) -> int:
+    """Of what the latest task has looked at."""
+    if look.kind == Kind.OBJECT:
+        return digest_of(looks.tags.get(look.place))
+    return version_of(status_of(look.place))
 
 
 def _is_as_then(look: Look, version: int, cover: Cover) -> bool:
