@@ -1,13 +1,10 @@
 """A worker that was away can't say who has joined meanwhile."""
 
-import pytest
-
 from slackwater import Variable
 from tests.deploy.operating import Schedulers, joins
 from tests.deploy.processes import eventually, free_port
 
 
-@pytest.mark.xfail(strict=True, reason="cut-off-worker-lets-an-old-standby-lead")
 def test_an_old_standby_does_not_lead_on_the_word_of_a_worker_that_was_away(fleet):
     schedulers = Schedulers(fleet)
     schedulers.ports["c"] = free_port()
