@@ -112,6 +112,9 @@ class Health(Message):
     packed: int = 0  # plain bytes that are packed in memory, and have a place kept on disk
     lent: int = 0  # slots that readers have lately lent at once, while they waited for storage
     for_one_task: int = 0  # the most that it could give, with every result spilled
+    file_system: int = 0  # names that of its spill file, or 0 if that is not known
+    disk_free: int = 0  # there, roughly, so that not every heartbeat is news
+    disk_warm: int = 0  # bytes that it has freed, and not yet given back there
 
 
 class Locate(Message):

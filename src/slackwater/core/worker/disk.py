@@ -31,6 +31,12 @@ class Disk(Extents):
         left = max(self.limit - self.used - self.lent, 0)
         return 0 if self.error else min(left, self.free_space + self.warm)
 
+    @property
+    def roughly_free(self) -> int:
+        """The file system's free space, rounded down by under 1%."""
+        dropped = max(self.free_space.bit_length() - 8, 0)
+        return self.free_space >> dropped << dropped
+
     def lend(self, size: int) -> None:
         """Freed space that still has its blocks is given back first, if it would pass the limit."""
         self.lent += size

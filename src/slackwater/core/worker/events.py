@@ -56,6 +56,7 @@ class Rates(Struct, gc=False):
     reading: float = 0.0  # as in Health
     disk_size: int = 0
     served: int = 0  # bytes so far, to anyone
+    file_system: int = 0  # as in Health
 
 
 class Measured(Struct, gc=False):

@@ -303,6 +303,7 @@ class WorkerMachine:
                 self.health.sent, self.health.reading = event.sent, event.reading
                 self.store.disk.free_space = event.disk_free
                 self._departure.has_served(event.served)
+                self.health.file_system = event.file_system
                 self.health.disk_size = min(event.disk_size, self.store.disk.limit)
             case ForgetFile():
                 self.slots.forget_file(event.version)
@@ -441,6 +442,7 @@ class WorkerMachine:
         health.spilled, health.read_back = store.spilled, store.read_back
         health.for_one_task = ledger.for_one_task
         health.disk_room, health.packed = store.disk.room, store.unflushed
+        health.disk_free, health.disk_warm = store.disk.roughly_free, store.disk.warm
         return replace(health)
 
     def _report_health(self) -> None:

@@ -402,8 +402,8 @@ class Worker:
             await asyncio.sleep(pause := max(calm, TICK_SECONDS))
             spill, peers = self._spill, self._peers
             rates = spill.rate.value, peers.rate
-            free, size = spill.free_space, spill.disk_size
-            self._report(events.Rates(*rates, free, peers.sent, peers.reading, size, peers.served))
+            counts = spill.free_space, peers.sent, peers.reading, spill.disk_size, peers.served
+            self._report(events.Rates(*rates, *counts, spill.file_system))
             self._gathering.senders.tick()
             self._slots.tick()
             spill.catalogue.recorders = self._machine.recorders

@@ -68,7 +68,7 @@ class Absences:
         self._absent: dict[str, Absence] = {}  # by name
         self._unreadable: dict[str, Absence] = {}  # likewise, but only these copies are away
         self._vacancies: deque[_Vacancy] = deque()  # oldest first
-        self._listened = 0.0
+        self.listened = 0.0  # seconds for which the scheduler has heard from workers
 
     def joined(self, worker: Worker) -> None:
         """Whatever it still has is on record by now, so the rest is waited for no longer."""
@@ -84,7 +84,7 @@ class Absences:
     def left(self, worker: Worker, patience: float) -> None:
         unreadable = self._unreadable.pop(worker.name, None)
         copies = unreadable.copies if unreadable else {}
-        has_ended, now = worker.name in self._cluster.drained, self._listened
+        has_ended, now = worker.name in self._cluster.drained, self.listened
         self._absent[worker.name] = absence = Absence(
             _stored(worker), copies, now, has_ended, worker.retiring, now + patience, worker.held
         )
@@ -102,7 +102,7 @@ class Absences:
         """Its disk may give this back. A bad sector never will, so this wait ends too."""
         absence = self._unreadable.setdefault(worker.name, Absence(_stored(worker), {}, 0.0))
         if key not in absence.copies:
-            absence.since, absence.is_overdue = self._listened, False
+            absence.since, absence.is_overdue = self.listened, False
         absence.copies[key] = checksum
 
     def was_read(self, worker: Worker, key: int) -> None:
@@ -130,9 +130,9 @@ class Absences:
     def restarted(self, copies: dict[int, int]) -> None:
         """At the end of recovery. A worker that is not back may have any result that is needed."""
         for worker in self.away():
-            absence = self._absent[worker.name] = Absence(worker, copies, self._listened)
+            absence = self._absent[worker.name] = Absence(worker, copies, self.listened)
             if worker.is_empty:
-                absence.copies, absence.awaited_until = {}, self._listened + SILENT_SECONDS
+                absence.copies, absence.awaited_until = {}, self.listened + SILENT_SECONDS
 
     def holder(self, result: Result, last: Absence | None = None) -> Absence | None:
         """A worker that may be back with this result, and is not overdue unless all such are.
@@ -188,8 +188,8 @@ class Absences:
         return [each.worker.name for each in found]
 
     def tick(self, listened: float) -> None:
-        self._listened += listened
-        due = self._listened - self._cluster.settings.holder_timeout
+        self.listened += listened
+        due = self.listened - self._cluster.settings.holder_timeout
         for absence in chain(self._absent.values(), self._unreadable.values()):
             absence.is_overdue = absence.since < due
         while self._vacancies and self._vacancies[0].since < due:
@@ -199,7 +199,7 @@ class Absences:
         cluster, find, left = self._cluster, self._cluster.result, chores.TASKS_AT_ONCE
         least = min((each.memory_limit for each in cluster.workers.values()), default=0)
         for absence in list(self._absent.values()):
-            ended_for = self._listened - absence.since if absence.has_ended else 0.0
+            ended_for = self.listened - absence.since if absence.has_ended else 0.0
             if ended_for > cluster.settings.worker_timeout:  # to start with its spill folder
                 absence.copies = {}
             copies = absence.copies
@@ -210,7 +210,7 @@ class Absences:
                     break
                 left -= 1
             is_missed = absence.worker.memory_limit > least and ended_for < RETURN_SECONDS
-            is_awaited = absence.is_peer and self._listened < absence.awaited_until
+            is_awaited = absence.is_peer and self.listened < absence.awaited_until
             if not (copies or absence.unstruck or is_missed or is_awaited):
                 self._end(absence)
             else:

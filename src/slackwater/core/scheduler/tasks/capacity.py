@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import islice
+from typing import NamedTuple
 
 from slackwater.config.limits import INLINE_BYTES
 from slackwater.core.scheduler.base import chores
@@ -15,7 +16,7 @@ from slackwater.core.scheduler.base.tuning import (
     SMALL_USER,
 )
 from slackwater.core.scheduler.placement import Assignment, Placements
-from slackwater.core.scheduler.placement.constraints import candidates, tied_to
+from slackwater.core.scheduler.placement.constraints import candidates, tied_to, width_of
 from slackwater.core.scheduler.placement.queues import Queue
 from slackwater.core.scheduler.placement.reservations import Reservations
 from slackwater.core.scheduler.tasks.failures import Failures
@@ -35,6 +36,14 @@ from slackwater.core.state.records import (
 from slackwater.protocol.base import Cause, Failure
 
 
+class _Best(NamedTuple):
+    """The fewest unfinished tasks that a group has had in a shortage."""
+
+    active: int
+    last_key: int  # of the group then, since new tasks are no setback
+    since: float  # on the clock of `Absences`
+
+
 @dataclass(slots=True)
 class _Shortage:
     """A group's lack of room. Its tasks share the clock, so that they don't fail one by one."""
@@ -42,6 +51,7 @@ class _Shortage:
     finished: int  # of its tasks, when it began
     began: float
     waiting_since: float  # with no room on its way
+    best: _Best
     seen: float = 0.0
     refusers: set[str] = field(default_factory=set)
 
@@ -52,6 +62,7 @@ class Capacity:
     That is room in memory and on disk together, where `Cluster.room` is memory alone.
     So workers don't all pause, and small jobs go on. One clock decides when to give up: a group
     has lacked room for `full_timeout`, and no task has ended or is running that would make some.
+    Lost workers put that off, but by at most `holder_timeout` from the group's last net gain.
     """
 
     fetching: Callable[[], list[Task]]  # see Lifecycle
@@ -117,6 +128,8 @@ class Capacity:
         began = max(shortage.began, self._cluster.objects.relieved_at, self._expected_room_at)
         refusers, is_overdue = shortage.refusers, self._cluster.now - began > timeout
         is_overdue &= not self._failures.absences.may_bring_room
+        if self._cluster.now - self._cluster.objects.relieved_at > timeout:
+            is_overdue |= self._gains_nothing(shortage)
         if worker.name in refusers and is_overdue:
             return False  # it keeps coming back, so the untried workers have no room either
         refusers.add(worker.name)
@@ -140,15 +153,18 @@ class Capacity:
         self._shortages = {g: s for g, s in earlier if g.active and (s.refusers or s.seen > lately)}
         if expects_room := self._failures.absences.may_bring_room:
             self._expected_room_at = now
+        self._refuse_too_wide()
         workers = cluster.workers.values()
         stuck = self._wholly(_is_stuck)
         overdue: dict[Job, None] = {}
         for group, relieved in self._short_of_room(stuck).items():
             is_barred = group.session.principal.kept_quota and group.job in self._held_back
-            relieved |= expects_room and not is_barred
+            shortage = self._shortage(group)
             if relieved or now - cluster.objects.relieved_at < RELIEF_SECONDS:
-                self._shortage(group).waiting_since = now
-            elif self._shortage(group).waiting_since < lately:
+                shortage.waiting_since, shortage.best = now, self._as_now(group)
+            elif expects_room and not is_barred:
+                shortage.waiting_since = now
+            if shortage.waiting_since < lately or self._gains_nothing(shortage):
                 overdue[group.job] = None
         if not overdue or now < self._next_failure:
             return
@@ -162,6 +178,12 @@ class Capacity:
                 break  # what it frees may do for the others
         self._states.chores.start(self._fail(failing))
 
+    def _refuse_too_wide(self) -> None:
+        for task in islice(iter(self._reservations.too_wide, None), chores.TASKS_AT_ONCE):
+            user = task.group.session.principal
+            text = f"asks for {width_of(task)} slots, and the user {user.name!r} has a max_slots of"
+            self._failures.fail(task, Failure(Cause.REFUSED, f"{text} {user.max_slots}"))
+
     @property
     def _scarce(self) -> bool:
         return self._cluster.stored > NEARLY_FULL * self._cluster.capacity
@@ -169,10 +191,24 @@ class Capacity:
     def _shortage(self, group: Group) -> _Shortage:
         """Notes that a group lacks room. That begins anew whenever one of its tasks finds some."""
         now, shortage = self._cluster.now, self._shortages.get(group)
+        best = self._as_now(group)
+        if shortage and now - shortage.seen < self._cluster.settings.full_timeout:
+            has_finished = shortage.finished != group.report.tasks
+            is_new_work = group.last_key != shortage.best.last_key
+            if not (has_finished and (is_new_work or group.active < shortage.best.active)):
+                best = shortage.best
         if shortage is None or shortage.finished != group.report.tasks:
-            shortage = self._shortages[group] = _Shortage(group.report.tasks, now, now)
-        shortage.seen = now
+            shortage = self._shortages[group] = _Shortage(group.report.tasks, now, now, best)
+        shortage.seen, shortage.best = now, best
         return shortage
+
+    def _as_now(self, group: Group) -> _Best:
+        return _Best(group.active, group.last_key, self._failures.absences.listened)
+
+    def _gains_nothing(self, shortage: _Shortage) -> bool:
+        """For too long, though workers come and go, and what they took is made again."""
+        settings, waited = self._cluster.settings, self._failures.absences.listened
+        return waited - shortage.best.since > settings.full_timeout + settings.holder_timeout
 
     def _wholly(self, test: Callable[[Worker], bool]) -> set[str]:
         """The environments that have workers, all of which are so."""

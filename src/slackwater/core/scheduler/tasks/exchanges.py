@@ -18,6 +18,7 @@ from slackwater.config.limits import MIB
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.tuning import ORDER_SECONDS
 from slackwater.core.scheduler.base.chores import Chore
+from slackwater.core.scheduler.base.tuning import NEARLY_FULL
 from slackwater.core.scheduler.tasks.blocks import Measurement, Sources, is_readable, is_sound
 from slackwater.core.scheduler.tasks.failures import Failures
 from slackwater.core.scheduler.tasks.generations import Generations
@@ -32,8 +33,7 @@ from slackwater.protocol.workers import Locate
 
 LARGEST_OUTPUT = 0.8  # of a cap, for one that no worker could gather on its disk
 SKEWED = 3  # times the median output
-# An exchange fails early once its blocks take FILLED of all capacity, and point to MARGIN times it.
-FILLED, MARGIN = 0.4, 1.5
+MARGIN = 1.5  # times all capacity, that an exchange's blocks must point to for it to fail at once
 REST_SECONDS_A_BLOCK = 2e-5  # between two reviews of an exchange, each of which looks at them all
 MEASURED_AT_ONCE = 12_000  # results, each of which takes about 8 µs to finish
 QUEUEING_SECONDS = 0.1  # for which reports wait, past which no more are measured until those are
@@ -215,7 +215,7 @@ class Exchanges:
         if self._away and not self._failures.absences.may_bring_room:
             lately = self._cluster.now - self._cluster.settings.full_timeout
             self._away = {name: each for name, each in self._away.items() if each[0] > lately}
-        if self._cluster.stored > FILLED * self._cluster.capacity > 0:
+        if self._cluster.stored > NEARLY_FULL * self._cluster.capacity > 0:
             self._fail_if_too_large()
 
     def _fail_if_too_large(self) -> None:
@@ -235,8 +235,9 @@ class Exchanges:
         size = teams * sum(made)
         capacity = sum(map(_most_room, cluster.workers.values()))
         capacity += sum(each[1] for name, each in self._away.items() if name not in cluster.workers)
-        # Partitions are uneven, so only a wide margin is believed. The rest fail once disks fill.
-        if size > FILLED * capacity and len(made) < FILLED / MARGIN * len(task.deps):
+        # The partitions to come may be empty, so no estimate counts until its job fills the room.
+        is_full = min(size, task.group.job.held) > NEARLY_FULL * capacity
+        if is_full and size * len(task.deps) > MARGIN * capacity * len(made):
             text = f"is a shuffle of about {size * len(task.deps) // len(made) // MIB:,} MiB, and "
             text += f"the workers' memory and disks hold {capacity // MIB:,} MiB"
             self._failures.fail(task, Failure(Cause.NO_ROOM, text))

@@ -21,6 +21,7 @@ from slackwater.core.scheduler.tasks.failures import Failures
 from slackwater.core.scheduler.tasks.inventories import Claims
 from slackwater.core.scheduler.tasks.lifecycle import Lifecycle
 from slackwater.core.scheduler.tasks.strays import Strays
+from slackwater.core.scheduler.workers.disks import shares_of_room
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Task, Worker
 from slackwater.core.state.stored import DRAINED, Shelf
@@ -75,6 +76,8 @@ class Membership:
         self._in_touch_at = self._patient_until = cluster.now
         self._expected_back: dict[Worker, float] = {}  # until when
         self._shunned: dict[Worker, float] = {}  # until when
+        self._disk_shares: dict[Worker, float] = {}
+        self._disks_shared_at = cluster.now
         self._told_to_retire: deque[int] = deque(maxlen=REMEMBERED_PROCESSES)
         self._counted: dict[int, link.Health] = {}  # by process, across its incarnations
 
@@ -184,9 +187,7 @@ class Membership:
             action = "busy" if stall == FULL_OF_TASKS else "pause" if stall else "resume"
             cluster.note(action, None, worker, health.paused or "it has room again")
         worker.health = health
-        on_disk = health.on_disk + health.packed - health.unclaimed
-        capacity = health.room + on_disk + health.disk_room
-        self._set_capacity(worker, max(capacity, 1))
+        self._count_capacity(worker)
         if health.draining and not worker.retiring:
             self.retire(worker, "it was told to stop")
         self._update_open(worker)
@@ -341,6 +342,8 @@ class Membership:
         for worker in [w for w, until in self._expected_back.items() if until < cluster.now]:
             del self._expected_back[worker]
             self.leave(worker, "its connection closed")
+        if cluster.now > self._disks_shared_at + HEARTBEAT_SECONDS:
+            self._share_disks()
         if self._shunned:
             self._end_shunning()
         timeout = cluster.settings.worker_timeout
@@ -381,6 +384,20 @@ class Membership:
         cluster.worker_mail[worker] = None
         self._roster_changed = True
         self._update_open(worker)
+
+    def _share_disks(self) -> None:
+        former = self._disk_shares
+        self._disk_shares = shares_of_room(self._cluster.workers.values())
+        self._disks_shared_at = self._cluster.now
+        for worker in former.keys() | self._disk_shares.keys():
+            if worker.alive:
+                self._count_capacity(worker)
+
+    def _count_capacity(self, worker: Worker) -> None:
+        health = worker.health
+        on_disk = health.on_disk + health.packed - health.unclaimed
+        disk_room = int(health.disk_room * self._disk_shares.get(worker, 1))
+        self._set_capacity(worker, max(health.room + on_disk + disk_room, 1))
 
     def _set_capacity(self, worker: Worker, capacity: int) -> None:
         self._cluster.capacity += capacity - worker.capacity

@@ -22,6 +22,7 @@ from pathlib import Path
 from typing import TypeVar
 
 import xxhash
+from xxhash import xxh3_64_intdigest
 
 from slackwater.config.limits import HUGE_PAGE, KIB, LEAST_TIMED_BYTES, MIB, PAGE
 from slackwater.config.settings import WorkerSettings
@@ -43,6 +44,7 @@ from slackwater.runtime.worker.spill.spill_runs import runs
 from slackwater.runtime.worker.thrift import Thrift
 from slackwater.system import packing
 from slackwater.system.folders import is_in_memory
+from slackwater.system.liveness import boot_id
 from slackwater.system.pages import address_of
 from slackwater.system.ranges import give_blocks, move_ranges, punch_hole, read_ranges
 
@@ -131,6 +133,12 @@ class SpillFile:
     def disk_size(self) -> int:
         space = os.fstatvfs(self.descriptor)
         return space.f_blocks * space.f_frsize
+
+    @cached_property
+    def file_system(self) -> int:
+        """The same for every worker under this kernel that spills to it, in any container."""
+        device = os.fstat(self.descriptor).st_dev
+        return xxh3_64_intdigest(f"{boot_id()} {device}".encode()) >> 1
 
     def find_leftovers(self, most: int = sys.maxsize, most_held: int = 0) -> Found:
         """What an earlier worker left here. If its cap was larger, at most this many copies."""
