@@ -4,7 +4,9 @@ import pytest
 from core.graph_rig import Rig, sent, state
 
 from slackwater.core.scheduler.base import tuning
+from slackwater.core.scheduler.placement import earmarks
 from slackwater.core.scheduler.tasks.kept_quota import KeptQuota
+from slackwater.protocol.base import Cause
 from slackwater.protocol.workers import Recall, Returned
 
 
@@ -64,7 +66,6 @@ def test_a_job_that_gains_more_than_each_loss_takes_is_not_failed(monkeypatch):
     assert state(total) == "running"
 
 
-@bug("wide-task-starves")
 def test_a_task_with_four_slots_starts_among_another_users_tasks_with_two():
     rig = Rig()
     join_with_four_slots(rig, "a")
@@ -77,7 +78,6 @@ def test_a_task_with_four_slots_starts_among_another_users_tasks_with_two():
     assert state(bobs) == "running"
 
 
-@bug("booked-tasks-wait-beside-an-idle-worker")
 def test_tasks_with_a_resource_do_not_wait_for_a_long_task_while_a_worker_is_idle():
     rig = Rig()
     busy, idle = rig.join("a", db=2), rig.join("b", db=2)
@@ -92,3 +92,26 @@ def test_tasks_with_a_resource_do_not_wait_for_a_long_task_while_a_worker_is_idl
             if state(each) == "running" and each.task.worker is idle:
                 rig.finish(each)
     assert all(each.ready for each in short)
+
+
+def test_a_wide_task_that_waits_for_an_endless_one_does_not_stop_narrow_ones_for_good():
+    rig = Rig()
+    rig.join("a", db=2)
+    rig.submit(resources={"db": 1}, group="endless")
+    wide, narrow = rig.submit(resources={"db": 2}), rig.submit(resources={"db": 1})
+    rig.pass_time(1)
+    later = rig.submit(resources={"db": 1})
+    rig.finish(narrow)
+    rig.pass_time(1)
+    assert (state(wide), state(later)) == ("reserving", "reserving")
+    rig.pass_time(earmarks.FIRST_SECONDS)
+    assert state(later) == "running"
+
+
+def test_a_task_that_is_wider_than_its_users_most_is_refused():
+    rig = Rig()
+    join_with_four_slots(rig, "a")
+    rig.session.principal.max_slots, rig.cluster.users.any_bounded = 2, True
+    wide = rig.submit(resources={"slots": 4})
+    rig.pass_time(1)
+    assert wide.error.cause is Cause.REFUSED and "max_slots of 2" in wide.error.text

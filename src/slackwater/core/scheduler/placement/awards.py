@@ -8,6 +8,7 @@ from math import inf
 
 from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs
 from slackwater.core.scheduler.placement.census import Census, Reserving
+from slackwater.core.scheduler.placement.constraints import width_of
 from slackwater.core.scheduler.placement.dues import KEEPING
 from slackwater.core.scheduler.placement.estimate import missing_bytes
 from slackwater.core.scheduler.placement.lanes import Lanes
@@ -232,6 +233,8 @@ class Awards:
         if not self._shares.contested:
             return True
         share, backlog = self._shares.of(task), self._backlogs[worker]
+        if 1 < width_of(task) > share.user.party.most - share.user.party.held:
+            return False
         if len(worker.assigned) < worker.slots:
             return not backlog.awaited and self._has_room(share.user)
         if (tenant := backlog.tenant) is share.user.party:
@@ -249,6 +252,7 @@ class Awards:
         return task.key in self._backlogs[worker].urgent
 
     def booked(self, task: Task, worker: Worker) -> None:
+        self._shares.any_wide |= (is_wide := width_of(task) > 1)
         if not self._shares.contested:
             return
         backlog, party = self._backlogs[worker], self._shares.of(task).user.party
@@ -258,3 +262,5 @@ class Awards:
             backlog.put_ahead(task, self._cluster.now)
             if task.group.seconds > BRIEF_TASK:  # or the tenant would be charged for its slot
                 backlog.tenant = None
+        if is_wide:
+            self._tenancy.renew(backlog, self._shares.parties_of(in_order(backlog, worker.slots)))

@@ -26,15 +26,18 @@ from slackwater.core.scheduler.placement.constraints import (
     tied_to,
     width_of,
 )
+from slackwater.core.scheduler.placement.earmarks import Earmarks
 from slackwater.core.scheduler.placement.estimate import ending
 from slackwater.core.scheduler.placement.places import Places
 from slackwater.core.scheduler.placement.queues import Queue, drop_empty, priority
+from slackwater.core.scheduler.placement.teams import is_held_up
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.notes import note_parked
 from slackwater.core.state.records import RESERVING, Task, Worker
 from slackwater.core.state.users import User
 
 LEAST_CLASS = -10  # so amounts below a thousandth share one queue
+RECALL_SECONDS = 1.0  # between looks for booked tasks that wait behind long ones
 ROUNDING = 1e-9  # so that ten tasks of 0.1 fit in 1
 
 
@@ -89,6 +92,9 @@ class Reservations:
         self._freed: dict[Worker, None] = {}  # only these may suit the rest
         self._offering: list[Worker] = []  # those with resources, as of the last review
         self._kinds: list[Worker] = []  # one for each distinct offer
+        self._earmarks = Earmarks(cluster, self._usage)
+        self._served: dict[_Demand, Task] = {}  # since the last tick, each with its latest task
+        self._recalled_at = cluster.now
 
     @property
     def busy(self) -> bool:
@@ -151,7 +157,7 @@ class Reservations:
         self.booked[task] = worker
         self.script_places.book(task, worker)
         self._by_worker.setdefault(worker, []).append(task)
-        self._by_user[task.group.session.principal] += 1
+        self._by_user[task.group.session.principal] += width_of(task)
         if width_of(task) > 1:
             self.resized[worker] = None
 
@@ -161,7 +167,7 @@ class Reservations:
             self._by_worker[worker].remove(task)
             if not self._by_worker[worker]:
                 del self._by_worker[worker]
-            self._by_user[task.group.session.principal] -= 1
+            self._by_user[task.group.session.principal] -= width_of(task)
             if width_of(task) > 1:
                 self.resized[worker] = None
             self._freed[worker] = None
@@ -190,16 +196,20 @@ class Reservations:
         while turns:
             usage, index = turns[0]
             demand = demands[index]
-            if (actual := self._by_user[demand.user] / demand.user.weight) > usage:
+            if (actual := self._usage(demand.user)) > usage:
                 heapreplace(turns, (actual, index))
             elif match := self._match(demand, pools[index]):
                 self.book(*match)
                 self._placement[demand.environment].awards.booked(*match)
                 booked.append(match[0])
+                self._served[demand] = match[0]
                 self._queues[demand] = self._queues.pop(demand)  # so that equals take turns
             else:
                 heappop(turns)
         return booked
+
+    def _usage(self, user: User) -> float:
+        return self._by_user[user] / user.weight
 
     def goes_ahead(self, task: Task) -> bool:
         """Whether a booked task is to pass another party's queue."""
@@ -212,6 +222,7 @@ class Reservations:
         if match := self._match(demand, pool):
             self.book(*match)
             self._awarded.append(match[0])
+            self._served[demand] = match[0]
             self._freed[worker] = None  # another may queue behind it
         return match is not None
 
@@ -245,6 +256,9 @@ class Reservations:
         for demand, queue in list(self._queues.items()):  # a Placement with no workers is not kept
             if first := queue.first():
                 self._announce(first, demand)
+        self._review_earmarks()
+        if self._cluster.now > self._recalled_at + RECALL_SECONDS:
+            self._recall_held_up()
         stranded = []
         for demand in [each for each in self._queues if not self._pool(each, None)]:
             while (task := self._queues[demand].first()) and any(d.stays for d in task.deps):
@@ -253,6 +267,53 @@ class Reservations:
                 self._queues[demand].drop_first()
                 stranded.append(task)
         return stranded
+
+    def _review_earmarks(self) -> None:
+        heads = (queue.first() for demand, queue in self._queues.items() if demand.is_possible)
+        served, self._served = self._served.values(), {}
+        waiting = (each for each in heads if each and self._lacks_only_resources(each))
+        self._earmarks.review(waiting, served, self._load)
+
+    def _lacks_only_resources(self, task: Task) -> bool:
+        user = task.group.session.principal
+        is_past_most = 0 < user.max_slots < self._by_user[user] + width_of(task)
+        return not is_past_most and self.script_places.admits(task)
+
+    def _load(self, worker: Worker) -> int:
+        return len(self._by_worker.get(worker, ()))
+
+    def _recall_held_up(self) -> None:
+        """Takes back a task that is queued behind long ones, for each idle worker that it suits."""
+        cluster, self._recalled_at = self._cluster, self._cluster.now
+        queued = [
+            (task, worker)
+            for worker, booked in self._by_worker.items()
+            for task in islice(worker.assigned.values(), worker.slots, None)
+            if task in booked and not task.in_gang and is_held_up(cluster, task, worker)
+        ]
+        idle = [w for w in self._offering if w.open and len(w.assigned) < w.slots] if queued else []
+        by_offer = defaultdict[tuple[str, str], list[Worker]](list)
+        for worker in idle:
+            by_offer[_offer(worker)].append(worker)
+        for task, worker in queued:
+            for alike in by_offer.values():
+                some = islice(alike, WORKERS_COMPARED)
+                if taker := next((w for w in some if self._is_sooner(task, worker, w)), None):
+                    alike.remove(taker)
+                    cluster.recall(worker, [task.key])
+                    break
+
+    def _is_sooner(self, task: Task, here: Worker, there: Worker) -> bool:
+        cluster, wished = self._cluster, preferred(self._cluster, task)
+        is_welcome = eligible(cluster, task, there) and (there in wished or here not in wished)
+        is_sooner = ending(cluster, task, there, 0) < ending(cluster, task, here, here.slots)
+        return is_welcome and is_sooner and self._takes(task, there)
+
+    def too_wide(self) -> Task | None:
+        """One that waits for more slots than its user may ever hold."""
+        heads = (queue.first() for each, queue in self._queues.items() if each.user.max_slots)
+        too_wide = (t for t in heads if t and width_of(t) > t.group.session.principal.max_slots)
+        return next(too_wide, None)
 
     def untied(self, environment: str) -> list[tuple[Task, int]]:
         """The tasks that wait for resources on any worker: the first of each kind, and how many."""
@@ -340,4 +401,6 @@ class Reservations:
         is_open = is_open_to(task, worker) or self.is_last_work(task, worker)
         in_slots = sum(each.key in worker.assigned for each in self._by_worker.get(worker, ()))
         is_able = is_open and in_slots < RESERVED_A_SLOT * worker.slots and self.fits(task, worker)
+        if is_able and (ahead := self._earmarks.ahead_of(task, worker)):
+            is_able = all(self.fits(each, worker, [task]) for each in ahead)
         return is_able and self._placement[worker.environment].awards.admits(task, worker)

@@ -96,6 +96,7 @@ class Shares:
         self.sent = 0  # tasks
         self._order = count(1)
         self.any_nested = False  # some client has tasks that other tasks submitted
+        self.any_wide = False  # some client has had tasks with several slots
 
     def of(self, task: Task) -> Share:
         session, depth = task.group.session, task.options.depth if task.options else 0
@@ -212,6 +213,7 @@ class Shares:
     def tick(self, now: float) -> None:
         """Forgets the clients that have no tasks left, and takes up changes of settings."""
         self._shares = {key: share for key, share in self._shares.items() if key[0].tasks}
+        self.any_wide &= bool(self._shares)
         self.any_nested = any(depth for _, depth in self._shares)
         present = {share.user for share in self._shares.values()}
         present.update(user for user in self.users.values() if now < user.kept_until)

@@ -10,6 +10,7 @@ from itertools import islice
 from math import inf
 
 from slackwater.core.scheduler.placement.backlogs import Backlog
+from slackwater.core.scheduler.placement.constraints import width_of
 from slackwater.core.scheduler.placement.dues import Dues
 from slackwater.core.scheduler.placement.shares import Party, Shares
 from slackwater.core.scheduler.placement.tuning import BRIEF_TASK, NEARLY_DUE, SHORT_TASK, SOON_FREE
@@ -34,7 +35,7 @@ class Tenancy:
 
     def forget(self, workers: list[Worker]) -> None:
         for worker in workers:
-            self._hold(worker, [])
+            self._replace(worker, [])
             del self.holders[worker]
 
     def vacate(self, backlog: Backlog) -> list[Party]:
@@ -93,6 +94,13 @@ class Tenancy:
         self._hold(worker, running)
 
     def _hold(self, worker: Worker, holders: list[Party]) -> list[Party]:
+        """A wide task holds its further slots too, from when it is sent."""
+        if self._shares.any_wide:
+            further = [task for task in worker.assigned.values() for _ in range(1, width_of(task))]
+            holders = holders + self._shares.parties_of(further)
+        return self._replace(worker, holders)
+
+    def _replace(self, worker: Worker, holders: list[Party]) -> list[Party]:
         former = self.holders.get(worker, [])
         if holders != former:
             self.holders[worker] = holders
