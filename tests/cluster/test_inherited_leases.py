@@ -1,16 +1,10 @@
 """A restarted scheduler's wait for the leases of workers that it can't see end."""
 
-import pytest
-
 from tests.cluster.test_farewells import contained_worker, needs_namespaces  # noqa: F401
 from tests.cluster.test_truces import Beats
 from tests.deploy.processes import eventually
 
 STUCK = "slackwater retire --gone"  # in the scheduler's log, after 10 s of such a wait
-
-
-def bug(name):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
 
 
 def test_a_task_starts_again_after_its_container_and_then_the_scheduler_have(fleet):
@@ -27,7 +21,6 @@ def test_a_task_starts_again_after_its_container_and_then_the_scheduler_have(fle
     eventually(lambda: len(beats.read()) > last + 1)
 
 
-@bug("status-hides-the-wait-for-leases")
 def test_status_names_the_worker_whose_lease_a_restarted_scheduler_waits_for(fleet):
     client = fleet.start(0)
     contained_worker(fleet, "vanished", machine=0)

@@ -123,6 +123,12 @@ def _silences(status: Status) -> list[str]:
     for reason, workers in by_reason.items():
         ago = seconds_text(status.time - workers[0].time)
         found.append(f"{_some([each.name for each in workers], f'lost {ago} ago')}: {reason}.")
+    if status.unfenced:
+        found.append(
+            f"{_some(status.unfenced, 'out of reach, and perhaps still running tasks')}. Those "
+            "wait for up to `longest_outage`. If a worker has ended, run `slackwater retire "
+            "--gone NAME`."
+        )
     if awaited := status.awaited:
         results = count_text(sum(each.results for each in awaited), "result")
         found.append(

@@ -274,6 +274,7 @@ class Status(Struct):
     store: StoreView | None = None
     environments: list[EnvironmentView] = []
     failing_policies: list[str] = []
+    unfenced: list[str] = []  # lost workers that may still be running tasks, which others wait for
 
 
 class Holder(Struct):

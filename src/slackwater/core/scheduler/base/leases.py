@@ -80,6 +80,11 @@ class Leases:
         """Those workers, as far as the roster names them."""
         return [each for each in self._away.values() if each.name in self._roster]
 
+    @property
+    def unfenced(self) -> list[str]:
+        """The lost workers for whose leases tasks wait, with no jury in reach to end them."""
+        return [each.name for each in self._out_of_reach()] if self._is_at_stake() else []
+
     def lead(self, roster: list[str], known: Iterable[StoredWorker]) -> None:
         """The roster has only names, and may lack a juror that has had no lease."""
         self._roster = dict.fromkeys(roster, 0)
@@ -346,12 +351,12 @@ class Leases:
 
     def _warn_if_stuck(self) -> None:
         cluster = self._cluster
-        if not (self._is_at_stake() and (stuck := self._out_of_reach())):
+        if not (stuck := self.unfenced):
             self._stuck_since, self._has_warned = inf, False
             return
         self._stuck_since = min(self._stuck_since, cluster.now)
         if cluster.now > self._stuck_since + WARNING_SECONDS and not self._has_warned:
-            self._has_warned, names = True, " ".join(each.name for each in stuck)
+            self._has_warned, names = True, " ".join(stuck)
             cluster.warnings.append(
                 "most of the workers that renew leases are lost, so tasks may still be running "
                 f"there. They wait for up to {cluster.settings.longest_outage:g} s (longest_outage)"

@@ -83,6 +83,7 @@ class Reports:
             self._engine.storing.view(),
             environments=self._engine.environments.views(wanted),
             failing_policies=self._engine.manager.failing(),
+            unfenced=self._engine.leases.unfenced,
         )
 
     def _job_view(self, job: Job, outlook: Outlook) -> views.JobView:
