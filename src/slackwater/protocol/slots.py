@@ -260,6 +260,7 @@ class Raised(Message):
     left_files: bool = False  # as in Done
     sent: bool = False  # as in Done
     wrote: bytes = b""  # as in Done
+    is_cut_off: bool = False  # as in Erred
 
 
 class Rested(Message):

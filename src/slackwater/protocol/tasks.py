@@ -209,6 +209,7 @@ class Erred(Message):
     sent: bool = False  # as in Done
     outgrown: Outgrown | None = None
     wrote: bytes = b""  # as in Done
+    is_cut_off: bool = False  # it could not reach an object store, and has changed nothing else
 
 
 class Returned(Message):

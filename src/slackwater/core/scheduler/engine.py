@@ -187,7 +187,7 @@ class Engine:
         )
         self.misfits = Misfits(cluster, members)
         outcomes.failed_on, self.retries.steer = self.misfits.failed, self.misfits.retried
-        members.lost_with = self.misfits.lost
+        members.lost_with, outcomes.reroutes = self.misfits.lost, self.misfits.reroutes
         self.retries.enlist = gangs.add
         claims.erred, claims.saving = outcomes.erred, saving
         self._handlers: dict[type, Callable[[Worker, Any], object]] = {

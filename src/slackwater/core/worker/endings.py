@@ -380,6 +380,7 @@ class Endings:
         if raised:
             report.left_files, report.sent = raised.left_files, raised.sent
             report.wrote = raised.wrote
+            report.is_cut_off = raised.is_cut_off and not task.has_client
         if failure.cause is Cause.NO_ROOM and not is_final:  # which is no outcome, but a refusal
             if task.has_begun:
                 self._warn(task, "may start again elsewhere, because its worker had no room")

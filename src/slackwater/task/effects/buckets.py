@@ -12,6 +12,7 @@ from functools import partial, wraps
 from typing import TYPE_CHECKING, Any
 
 from slackwater.protocol.tasks import OBJECTS
+from slackwater.serialization import exception_chain
 from slackwater.system import sources, writes
 from slackwater.system.imports import after_import
 from slackwater.task.plugins import claims
@@ -29,6 +30,14 @@ _LEFT_OUT_OF_ARROW: dict[str, Callable[[], object]] = {  # with what each return
 }
 
 Use = Callable[[Any, str], None]  # given one of Arrow's S3 file systems, and a path in it
+
+
+def is_out_of_reach(error: BaseException) -> bool:
+    """Whether it comes of a request to which botocore got no answer."""
+    if (errors := sys.modules.get("botocore.exceptions")) is None:
+        return False
+    kinds = errors.ConnectionError, errors.HTTPClientError
+    return any(isinstance(each, kinds) for each in exception_chain(error))
 
 
 class Buckets:

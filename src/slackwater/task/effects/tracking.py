@@ -73,6 +73,7 @@ class Effects:
         self._caches = _listed(*(each.format(home=home) for each in _CACHES))
         self._preload = os.fsencode(f"LD_PRELOAD={os.environ['LD_PRELOAD'].split(' ')[0]}")
         self.made = set[object]()  # the run's own objects and tables
+        self._guarded = 0  # of its effects
         self.after_fork()
         Buckets(self)
         self._databases = Databases(self)
@@ -102,6 +103,7 @@ class Effects:
             page.effects = page.files_left = page.has_appended = page.has_sent = 0
             ctypes.memset(page.made, 0, ctypes.sizeof(page.made))
         self.made.clear()
+        self._guarded = 0
         if not sets_up:
             page.changed.size = 0
         self._databases.has_marked = False
@@ -136,6 +138,12 @@ class Effects:
             _gate.slackwater_free_maps()
             page.fence = Fence.NONE
         return bool(page.effects)
+
+    @property
+    def has_changed_only_objects(self) -> bool:
+        page = self._allowance.page
+        has_written = page.has_sent or page.has_appended or self._databases.has_marked
+        return not has_written and page.effects == self._guarded
 
     def left_files(self, keeps_results: bool) -> bool:
         """An open log does not count if the task could then not run again at all."""
@@ -203,12 +211,14 @@ class Effects:
         page = self._allowance.page
         page.effects += 1
         page.files_left += count
+        self._guarded += 1
 
     def note_send(self) -> None:
         page = self._allowance.page
         writes.acts_for_real()
         page.effects += 1
         page.has_sent |= not _is_guarded.get()
+        self._guarded += _is_guarded.get()
 
     @contextlib.contextmanager
     def guarding(self, is_guarded: bool = True) -> Iterator[None]:

@@ -41,6 +41,7 @@ class Outcomes:
     """Follows each task from its assignment to its worker's report, and decides what is next."""
 
     failed_on: Callable[[Task, Worker, Failure], None]  # see Misfits
+    reroutes: Callable[[Task, Worker, Failure], bool]  # likewise
 
     def __init__(
         self,
@@ -266,6 +267,10 @@ class Outcomes:
                 rooms.move(self._cluster, task, worker, erred.outgrown)
                 if task.is_once:  # it has not begun
                     self._states.once.clear(task)
+                return self._lifecycle.requeue(task)
+            # Dask's own writers may start again, as they do when their worker is lost.
+            may_move = erred.is_cut_off and (task.is_writer or not erred.wrote)
+            if may_move and self.reroutes(task, worker, erred.failure):
                 return self._lifecycle.requeue(task)
             self._blame(task, worker, erred.failure, erred.had_effect)
 

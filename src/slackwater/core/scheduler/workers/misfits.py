@@ -8,7 +8,7 @@ from itertools import islice
 
 from slackwater.core.replicas.tuning import ONE_LOSS_SECONDS
 from slackwater.core.scheduler.base.tuning import MOST_DOUBLINGS, SHUN_SECONDS
-from slackwater.core.scheduler.placement.constraints import avoids, eligible, tied_to
+from slackwater.core.scheduler.placement.constraints import avoids, candidates, eligible, tied_to
 from slackwater.core.scheduler.placement.rooms import survey_rooms
 from slackwater.core.scheduler.workers.membership import Membership
 from slackwater.core.state.cluster import Cluster
@@ -21,6 +21,7 @@ MOST_FOLLOWED = 4_096  # failed tasks that are followed to their next try; the l
 LEAST_PROVEN = 4  # tasks that failed on a worker and then succeeded elsewhere
 LEAST_UNTRIED = 64  # or that were not tried again: more than a run of neighbours with bad input
 REMEMBERED_SECONDS = 600.0  # after a worker's latest failure
+MOST_REROUTES = 3  # of a task that can't reach its store, which may be down for all
 MOST_FAILING = 0.4  # of the other machines; if tasks fail on more, the fault is the tasks'
 
 
@@ -55,6 +56,7 @@ class Misfits:
         self._records: dict[tuple[str, str], dict[Worker, _Record]] = {}
         self._verdicts: dict[tuple[Worker, str], tuple[int, float]] = {}  # how many, and until when
         self._losses: dict[str, tuple[float, float]] = {}  # a machine's first and latest, of tasks
+        self._cut_off: dict[Task, set[str]] = {}  # the machines where it could not reach its store
         self._turn = 0
 
     def failed(self, task: Task, worker: Worker, failure: Failure) -> None:
@@ -66,6 +68,18 @@ class Misfits:
         record.group, record.at = task.group, self._cluster.now
         record.error = failure.text.partition("\n")[0][:200]
         record.failed += 1
+
+    def reroutes(self, task: Task, worker: Worker, failure: Failure) -> bool:
+        """It could not reach its store. Whether it is to be tried on a machine that still may."""
+        (tried := self._cut_off.setdefault(task, set())).add(worker.host)
+        if task.is_once or task.in_gang or len(tried) > MOST_REROUTES:
+            return False
+        others = (each for each in candidates(self._cluster, task) if each.host not in tried)
+        if not any(each.worth_waiting_for for each in others):
+            return False
+        self.failed(task, worker, failure)
+        steered = self._cluster.find_workers(self._cluster.steered.get(task.key, []))
+        return any(each.host not in tried for each in steered)
 
     def lost(self, worker: Worker, tasks: list[Task]) -> None:
         """Their worker has gone. If its machine has lost tasks before, they start again on others.
@@ -101,6 +115,7 @@ class Misfits:
 
     def tick(self) -> None:
         survey_rooms(self._cluster)
+        self._cut_off = {task: tried for task, tried in self._cut_off.items() if task.active}
         for task, tries in list(self._tries.items()):
             # A task that is forgotten keeps its marks, so even a brief result counts.
             if task.made and not (task.active or task.failure):
