@@ -401,9 +401,8 @@ class Worker:
             calm = 0.0 if self._slots.must_watch else self._machine.calm_until - time.monotonic()
             await asyncio.sleep(pause := max(calm, TICK_SECONDS))
             spill, peers = self._spill, self._peers
-            rates = spill.rate.value, peers.rate
-            counts = spill.free_space, peers.sent, peers.reading, spill.disk_size, peers.served
-            self._report(events.Rates(*rates, *counts, spill.file_system))
+            rates = spill.rate.value, peers.rate, spill.free_space, peers.sent, peers.reading
+            self._report(events.Rates(*rates, spill.disk_size, peers.served, spill.file_system))
             self._gathering.senders.tick()
             self._slots.tick()
             spill.catalogue.recorders = self._machine.recorders
