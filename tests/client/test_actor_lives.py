@@ -19,6 +19,7 @@ from slackwater import (
     LocalCluster,
     Lock,
     WorkerPlugin,
+    get_client,
 )
 from slackwater.deploy.adaptive import LocalLauncher
 from tests.cluster.rig import eventually
@@ -112,6 +113,32 @@ def test_its_lock_is_held_until_it_releases_it_or_ends(cluster, client):
     assert desk.do(take, second.name).result(60)
     del desk
     assert second.acquire(timeout=60) and second.release()
+
+
+def test_its_client_outlasts_anothers_call(cluster, client, desk):
+    def keep(self):
+        self.client = get_client()
+
+    def persist(self):
+        self.four = self.client.persist(dask.delayed(abs)(-4))
+
+    desk.do(keep).result(60)
+    client.publish_dataset(desk=desk)
+    with Client(cluster, set_as_default=False) as other:
+        assert other.get_dataset("desk").do(lambda _: bool(get_client())).result(60)
+    client.unpublish_dataset("desk")
+    desk.do(persist).result(60)
+    assert desk.do(lambda self: (self.four + 1).compute()).result(60) == 5
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ModuleNotFoundError, reason="journal/bugs/actor-loses-its-jobs-packages.md"
+)
+def test_it_keeps_the_packages_that_it_was_made_with(client, tmp_path):
+    (module := tmp_path / "desks_shop.py").write_text("name = 'north'")
+    with client.job_environment(packages=module):
+        desk = client.submit(Desk, actor=True).result(60)
+    assert desk.do(lambda _: __import__("desks_shop").name).result(60) == "north"
 
 
 def test_scaling_and_retiring_spare_its_worker():

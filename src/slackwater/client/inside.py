@@ -26,8 +26,8 @@ def lend_client(task: worker.Task) -> Client:
             return current  # type: ignore[no-any-return]
         access = task.ask_for_access()
         if _client is not None and not _serves(_client, access.token):
-            # Its futures and its leases keep it open.
-            if not (_client.link.session.holds.keys_by_id() or locks.holds_any(_client)):
+            # Otherwise it is open for as long as its futures, or the actor, refer to it.
+            if not (_client.link.session.holds.keys_by_id() or worker.has_actor):
                 Connection.close(_client)  # which blocks, even in a coroutine
             _client = None
         if _client is None:
@@ -35,6 +35,7 @@ def lend_client(task: worker.Task) -> Client:
             _client.depth = access.depth + 1
         _client.parent = access.key
         defaults.add(_client)
+        worker.renew_client = defaults.require
         if task.sets_up:  # its forks could not use the link
             task.at_end.append(_client.close)
         task.at_end.append(locks.release_abandoned)

@@ -35,10 +35,6 @@ def release_abandoned() -> None:
             _abandon(lease)
 
 
-def holds_any(client: Any) -> bool:
-    return any(lease.client is client for lease in list(_held))
-
-
 def _abandon(lease: _Result) -> None:
     _held.pop(lease, None)
     lease.settle(undo=True)

@@ -55,6 +55,8 @@ def call(home: Home, _: object, name: str, is_method: bool, /, *args: Any, **kwa
     for each in staying.kept.values():
         if each.value is home:
             each.takers.clear()  # no call is run twice, and there may be millions
+    if worker.renew_client:  # for the collections that it has persisted
+        worker.renew_client()
     try:
         found = getattr(home.instance, name)
         return home.loop.run(found(*args, **kwargs)) if is_method else found, None

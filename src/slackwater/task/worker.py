@@ -227,6 +227,7 @@ folder = SimpleNamespace(path="")  # the local directory
 current: Worker | None = None  # set only in task processes
 task: Task | None = None
 has_actor = False  # this process is an actor's, so nothing is tidied between its tasks
+renew_client: Callable[[], object] | None = None  # once a task here has had a default client
 
 
 @contextlib.contextmanager
