@@ -14,7 +14,7 @@ STACKS_FILE = "slackwater-stacks"
 STACK_WANTED = b"\n"
 STACKS_SIGNAL = getattr(signal, "SIGRTMIN", 0) + 5  # a client may be on a system without it
 PLUMBING = re.compile(
-    r"/(slackwater/(program|former/payloads|task/\w+)|dask/_task_spec)\.py$"
+    r"/(slackwater/(program|former/payloads|task/(\w+|coverage/watch))|dask/_task_spec)\.py$"
 )  # in every stack
 # As in Dask, what tasks log here is kept for `get_worker_logs`.
 WORKER_LOGGER = "distributed.worker"

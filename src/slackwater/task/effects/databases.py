@@ -15,10 +15,10 @@ from typing import TYPE_CHECKING, Any
 from slackwater.protocol.tasks import SERVERS
 from slackwater.system import writes
 from slackwater.system.imports import after_import
-from slackwater.task.effects.statements import Tables, changes_of
 from slackwater.task.plugins import claims
 
 if TYPE_CHECKING:
+    from slackwater.task.effects.statements import Tables
     from slackwater.task.effects.tracking import Effects
 
 _LISTING = "select table_name from information_schema.tables"
@@ -36,6 +36,8 @@ class Databases:
 
     def _check(self, server: object, text: str, dialect: str, tables: Tables | None) -> set[object]:
         """Returns the tables that are the run's own, if the statement succeeds."""
+        from slackwater.task.effects.statements import changes_of  # few processes need it
+
         effects, new = self._effects, set[object]()
         if effects.is_fenced and dialect not in IN_FILES:
             for table, is_new in changes_of(text, dialect, tables):

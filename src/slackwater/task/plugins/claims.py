@@ -12,7 +12,6 @@ import ctypes
 import errno
 import functools
 import gc
-import glob
 import os
 import re
 from collections.abc import Callable, Iterator
@@ -76,6 +75,8 @@ def claiming(prefix: str, has_rows: bool, may_delete: bool = True) -> Iterator[N
     finally:
         _running.clear()
         page.claims = b""
+        import glob  # which would otherwise be in every task process
+
         for link in glob.glob(glob.escape(prefix) + ".claim-*") if has_rows else ():
             with contextlib.suppress(OSError):
                 owner, _, path = os.readlink(link).partition(":")

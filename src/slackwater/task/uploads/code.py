@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import contextlib
 import errno
-import filecmp
 import importlib.util
 import os
 import sys
@@ -160,6 +159,8 @@ class Code:
 
     def _are_copies(self, one: str | None, other: str | None) -> bool:
         """A small upload may also be in its client's kit, which tasks have and set-up does not."""
+        import filecmp  # few processes need it
+
         with contextlib.suppress(OSError):  # a replaced file is removed
             if one and other:
                 return filecmp.cmp(f"{self._folder}/{one}", f"{self._folder}/{other}", False)
