@@ -1,4 +1,4 @@
-"""Open bugs in what tasks with several slots, or with GPUs, share with others."""
+"""What tasks with several slots, or with GPUs, share with others."""
 
 import os
 import re
@@ -13,10 +13,6 @@ from slackwater.system.gpus import GPU_VARIABLE
 from tests.deploy.processes import eventually
 
 cloudpickle.register_pickle_by_value(sys.modules[__name__])
-
-
-def bug(name):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
 
 
 @pytest.fixture(scope="module")
@@ -40,7 +36,6 @@ def devices_and_running(folder):
     return os.environ[GPU_VARIABLE], {each.name for each in folder.iterdir()}
 
 
-@bug("whole-gpu-is-shared")
 def test_a_task_that_asks_for_a_whole_gpu_has_it_alone(client, tmp_path):
     halves = {}
     for name in "abc":  # the first two share a device
@@ -50,7 +45,7 @@ def test_a_task_that_asks_for_a_whole_gpu_has_it_alone(client, tmp_path):
     halves["a"].result(120)
     whole = client.submit(devices_and_running, tmp_path, resources={"GPU": 1})
     try:
-        device, running = whole.result(15)
+        device, running = whole.result(3)
     except TimeoutError:  # it waits for a device, as it should
         device, running = None, set()
     finally:
@@ -72,14 +67,29 @@ def predict(model, _):
     return model.loaded_in
 
 
-SHARING = bug("equipped-tasks-share-no-hot-value")
-
-
-@pytest.mark.parametrize("name", ["db", pytest.param("GPU", marks=SHARING)])
-def test_a_hot_value_is_loaded_once_whatever_its_tasks_ask_for(client, name):
+@pytest.mark.parametrize("resources", [{"db": 0.5}, {"GPU": 0.5}, {"slots": 2}])
+def test_a_hot_value_is_loaded_once_whatever_its_tasks_ask_for(client, resources):
     model = client.submit(Model, pure=False)
-    futures = [client.submit(predict, model, i, resources={name: 0.5}) for i in range(50)]
+    futures = [client.submit(predict, model, i, resources=resources) for i in range(50)]
     assert len(set(client.gather(futures))) <= 8
+
+
+def equipment(model, _):
+    model.calls += 1
+    return os.environ.get(GPU_VARIABLE), os.environ.get("OMP_NUM_THREADS")
+
+
+def test_tasks_that_share_a_hot_value_each_have_their_own_equipment(client):
+    model = client.submit(Model, pure=False)
+    kinds = [{"GPU": 2}, {"GPU": 1}, {"slots": 2}, {}]
+    rows = [
+        [client.submit(equipment, model, i, resources=it, pure=False) for i in range(8)]
+        for it in kinds
+    ]
+    both, one, wide, plain = (set(client.gather(row)) for row in rows)
+    ((devices, threads),) = plain
+    assert both == {("0,1", threads)} and one <= {("0", threads), ("1", threads)}
+    assert wide == {(devices, "2")} and threads == "1"
 
 
 def span():
@@ -88,7 +98,6 @@ def span():
     return began, time.monotonic()
 
 
-@bug("wide-tasks-pass-max-slots")
 def test_max_slots_counts_each_slot_of_a_task(fleet):
     fleet.start(workers=2, slots=2, cap="384MiB")
     token = re.search(r"user-\S+", fleet.command("user", "add", "ann").stdout)[0]

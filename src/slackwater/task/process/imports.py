@@ -18,7 +18,7 @@ LONGEST_MODULE = 0.1  # a longer gap between two imports is the task's own work
 # installed, and may have taken a name or a number that no two processes must share.
 _KNOWN = sys.stdlib_module_names.union(
     (name.partition(".")[0] for name in LIBRARIES),
-    ("cloudpickle", "msgspec", "xxhash", "toolz", "tlz", "joblib"),
+    ("cloudpickle", "msgspec", "xxhash", "toolz", "tlz", "joblib", "threadpoolctl"),
     ("polars", "cftime", "dateutil", "pytz", "tzdata"),
 )
 

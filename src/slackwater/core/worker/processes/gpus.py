@@ -17,6 +17,7 @@ def choose(
 ) -> tuple[int, ...]:
     """Of `count`. Parts of a GPU are packed, to leave whole ones for the tasks that need them.
 
+    There are none if it must wait: amounts that fit the worker together may fit no one device.
     An actor has no resources between its calls, but its GPU's memory is still in use.
     """
     taken = defaultdict[int, float](float)
@@ -31,4 +32,5 @@ def choose(
         excess = max(taken[device] + run.gpus / wanted - 1 - ROUNDING, 0)
         return excess, keeping[device], -taken[device], device not in ready
 
-    return tuple(sorted(sorted(range(max(count, wanted)), key=cost)[:wanted]))
+    best = sorted(range(max(count, wanted)), key=cost)[:wanted]
+    return () if any(cost(device)[0] for device in best) else tuple(sorted(best))

@@ -71,8 +71,8 @@ class Pool:
     def idle_for(self, task: Task) -> Process | None:
         """For a task that has a slot. If none can start it now, one may be started for it."""
         self.short = 0
-        if task.run.gpus and not task.run.devices:
-            self._choose_gpus(task)
+        if task.run.gpus and not (task.run.devices or self._choose_gpus(task)):
+            return None
         setup, user = self.setup, task.run.user
         if (line := setup.line_of(task.run)) is None or self._awaits(task, line):
             return None
@@ -116,12 +116,19 @@ class Pool:
             self.end(unsuited[0])
         return None
 
-    def _choose_gpus(self, task: Task) -> None:
-        """CUDA may have started in the process that keeps its input, and can't be moved."""
-        runs = [each.run for each in (*self.queue, *(p.task for p in self.all)) if each]
+    def _choose_gpus(self, task: Task) -> bool:
+        """CUDA may have started in the process that keeps its input, and can't be moved.
+
+        A nested task does not wait for those that have seceded, as they may be waiting for it.
+        """
+        running = (each.task for each in self.all if not (each.has_seceded and task.run.depth))
+        runs = [each.run for each in (*self.queue, *running) if each]
         keeper = self.keeper_for(task)
         task.run.devices = keeper.devices if keeper else ()
         task.run.devices = task.run.devices or gpus.choose(task.run, self.gpus, runs, self.all)
+        if task.run.devices and task.reused and task.card is None:
+            self.sharing.note_holders(task)  # which depend on its devices
+        return bool(task.run.devices)
 
     def _awaits(self, task: Task, line: Line) -> bool:
         """Whether a task must wait for files, or for plugins to be set up or torn down."""
@@ -164,7 +171,8 @@ class Pool:
             return False
         values = self.sharing.loaded(process, task, said)
         may_hold = process.is_sound and not process.kept and task.run.fence not in REPLAYS
-        may_hold = may_hold and (task.run.slots, task.run.devices) == ONE_SLOT  # forks inherit it
+        # If only its equipment bars forks, as once CUDA has started, plain tasks may yet share it.
+        may_hold = may_hold and (said.forkable or not process.is_equipped)
         if may_hold and self.sharing.are_worth_sharing(process, values):
             if said.forkable and not process.is_used:  # or each fork would repeat what tasks left
                 holder = self.holders.promote(process, values, task.run.user)
@@ -352,6 +360,8 @@ class Pool:
     def _start(self, holder: Holder | None, line: Line) -> Process:
         new = self.tree.start(holder.process if holder else line.origin, self.all)
         new.holder, new.started = holder, self._store.now
+        if holder and holder.process.is_equipped:
+            new.outfit = holder.process.outfit
         new.line = holder.process.line if holder else line.number
         new.epoch = holder.process.epoch if holder else line.epoch
         return new

@@ -12,7 +12,7 @@ from slackwater.core.worker.processes.accounts import Account
 from slackwater.core.worker.records import Task
 from slackwater.protocol.base import Failure, session_of
 from slackwater.protocol.scripts import DRIVER_DEPTH
-from slackwater.protocol.slots import Context, NeedInputs, NeedOutput
+from slackwater.protocol.slots import ONE_SLOT, Context, NeedInputs, NeedOutput
 from slackwater.protocol.tasks import Input, Run
 
 GROWING_SECONDS = 0.5  # the least for which a task that has grown is expected to go on
@@ -96,6 +96,11 @@ class Process(Account):
     @property
     def devices(self) -> tuple[int, ...]:
         return self.outfit[4][1] if self.outfit else ()
+
+    @property
+    def is_equipped(self) -> bool:
+        """With several threads, or with devices."""
+        return self.outfit is not None and self.outfit[4] != ONE_SLOT
 
     @property
     def has_served(self) -> bool:

@@ -89,6 +89,9 @@ class Sharing:
         """A new value goes on top of small ones, in case later tasks take them together."""
         setup, user = self._setup, task.run.user
         holders = [each for each in self.holders.sound() if setup.has_own(each.process, user)]
+        if any(each.process.is_equipped for each in holders):  # their forks inherit that
+            own = self._files.outfit_of(task.run)
+            holders = [h for h in holders if not h.process.is_equipped or h.process.outfit == own]
         if useful := [each for each in holders if not each.values.isdisjoint(values)]:
             return max(useful, key=lambda each: (total_size(each.values & set(values)), -each.size))
         if not any(map(self._may_share, values)):
