@@ -19,6 +19,11 @@ The guard counts as it resumes, and not as it stops: a call could otherwise begi
 and the signal. If a signal of the task's and one of ours come in the same call, the call goes on.
 That is as if the task's had come just before the call, which it always can.
 
+The first version counted ticks of CPU time too. Those come as any long call returns and cut nothing,
+so in plain tasks an alarm no longer ended a `sendall`, and the further call took a socket's one
+`ECONNRESET`. They are not counted now, and such an error is returned in place of the count. A call on a
+socket with a timeout is not restarted by the kernel, so the gate makes it again.
+
 A read with `MSG_WAITALL` is owed all its bytes too, and is treated alike. A
 plain read of a pipe or socket promises only what has come, so it is never continued. Reading in
 pieces had broken that the other way, by waiting for a second piece.

@@ -104,8 +104,8 @@ def _has_plain_operands(expr: Any, operation: Operation) -> bool:
     kind, given = type(expr), [e for e in expr.operands if not isinstance(e, _expr.Expr)]
     if kind is _accessor.FunctionMap:
         return _is_plain_call(expr, expr.operand("args"), expr.operand("kwargs"))
-    if kind is _expr.ToDatetime:  # the format would be taken from the first row
-        return bool((expr.operand("kwargs") or {}).get("format"))
+    if kind is _expr.ToDatetime:  # or a row's format, or its offset, may be an earlier row's
+        return "%" in ((expr.operand("kwargs") or {}).get("format") or "")
     if kind is _expr.Map:
         return expr.ndim == 1 and type(expr.operand("arg")) in (dict, Mapper)
     if kind is _expr.Filter:

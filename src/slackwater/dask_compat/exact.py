@@ -161,6 +161,8 @@ class Check:
             return False
         if not is_listed(self.operation, dtypes):
             return False
+        if len(self.rows) > 1 and not _go_together(self.operation, dtypes):
+            return False
         match self.operation:
             case Operation.CAST:
                 return all(map(_is_cast_by_row, dtypes, _dtypes(result)))
@@ -181,6 +183,15 @@ def _dtypes(value: Any, columns: tuple[Any, ...] | None = None) -> list[Any]:
         return list(value.dtypes)
     labels = [] if all(each in value.columns for each in columns) else [value.index.dtype]
     return [*value.dtypes[value.columns.isin(columns)], *labels]
+
+
+def _go_together(operation: Operation, dtypes: list[Any]) -> bool:
+    """pandas converts one column to another's type only if all of its rows allow that."""
+    if operation is Operation.REPLACE:  # the booleans are conditions
+        return all(same_dtype(dtypes[0], each) or each.kind == "b" for each in dtypes)
+    if operation in (Operation.COMPARE, Operation.ARITHMETIC):
+        return len({family_of(each) in Types.TEXT | Types.OBJECTS for each in dtypes}) < 2
+    return True
 
 
 def _is_widened(dtype: Any, kinds: str) -> bool:

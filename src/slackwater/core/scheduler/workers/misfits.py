@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections import Counter
 from dataclasses import dataclass, field
 from itertools import islice
+from math import inf
 
 from slackwater.core.replicas.tuning import ONE_LOSS_SECONDS
 from slackwater.core.scheduler.base.tuning import MOST_DOUBLINGS, SHUN_SECONDS
@@ -42,6 +43,7 @@ class _Tries:
     workers: list[Worker] = field(default_factory=list)  # where it failed
     steered: list[str] | None = None
     least_cap: int = 0
+    until: float = inf  # after a loss. The others may be busy for long, and its machine well again
 
 
 class Misfits:
@@ -91,13 +93,14 @@ class Misfits:
         if len(losses) > MOST_FOLLOWED:
             del losses[next(iter(losses))]
         for task in tasks if first < now - ONE_LOSS_SECONDS else ():
-            if not (task.in_gang or task.is_once):
-                self._steer(task, worker)
+            if not (task.in_gang or task.is_once) and self._steer(task, worker):
+                self._tries[task].until = now + SHUN_SECONDS
 
     def _steer(self, task: Task, worker: Worker) -> bool:
         """Away from where it has just ended badly, if it may run anywhere else."""
         tries = self._tries.get(task) or _Tries()
         tries.workers.append(worker)
+        tries.until = inf
         if self._cluster.steered.get(task.key) is not tries.steered:  # for want of memory
             tries.least_cap = worker.memory_limit
         if not (others := self._elsewhere(task, tries)):
@@ -124,7 +127,8 @@ class Misfits:
                     if record is not None and worker.process != task.sent_to:
                         record.proven += 1
             elif task.state != FORGOTTEN:
-                if tries.steered and not task.active:  # every task pays while any is steered
+                is_over = not task.active or tries.until < self._cluster.now
+                if tries.steered and is_over:  # every task pays while any is steered
                     self._unsteer(task, tries)
                 continue
             self._forget(task)

@@ -39,7 +39,7 @@ static void on_signal(int number, siginfo_t *cause, void *context) {
         if (glibcs) glibcs(number, cause, context);
     } else if (!has_libc()) return;
     else if (cause->si_code == POLL_IN) on_faults(step);
-    else allow_parking(), on_tick(TICK);
+    else allow_parking(), on_tick(0); /* which comes only as a call returns */
 }
 
 /* glibc sets its own handler as the first thread is made. The tick's action lends its restorer. */

@@ -124,7 +124,9 @@ static int spare_pagers(struct page *page) {
     int found = 0;
     for (struct member *each = page->members; each < page->members + page->count; each++) {
         int64_t pid = each->pid;
-        if (pid > 0 && each->paging_out) page->resumed++, kill(pid, SIGCONT), found = 1;
+        if (pid <= 0 || !each->paging_out) continue;
+        page->resumed++;
+        kill(pid, SIGCONT), found = 1;
     }
     return found;
 }

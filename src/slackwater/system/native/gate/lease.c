@@ -44,10 +44,10 @@ static void await_renewal(void) {
     errno = saved;
 }
 
-/* Safe in a signal handler. */
-void obey_lease(int unused) {
+/* Safe in a signal handler. `number` is 0 if no call can have been cut short for this. */
+void obey_lease(int number) {
     if (!has_libc()) return;
-    handled++;
+    handled += number != 0;
     if (page && page->fenced) await_renewal();
 }
 

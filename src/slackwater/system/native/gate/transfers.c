@@ -15,6 +15,7 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
+#include <sys/time.h>
 
 #define READ_PIECE (8 * MIB)
 #define WRITE_PIECE MIB
@@ -24,19 +25,30 @@ PER_THREAD volatile int64_t handled;
 
 static int64_t interruptions(void) { return handled + (page ? page->resumed : 0); }
 
-/* `call` moves `part` bytes after the first `done`. `is_owed` says whether it should have moved all. */
+/* SA_RESTART does not restart a call on a socket that has a timeout. */
+static int is_unrestarted(int file) {
+    struct timeval in = {0}, out = {0};
+    if (errno != EINTR) return 0;
+    getsockopt(file, SOL_SOCKET, SO_RCVTIMEO, &in, &(socklen_t){sizeof in});
+    getsockopt(file, SOL_SOCKET, SO_SNDTIMEO, &out, &(socklen_t){sizeof out});
+    return errno = EINTR, timerisset(&in) || timerisset(&out);
+}
+
+/* The kernel tells of a broken connection only once, so that can't wait for the next call. */
+static int is_told_once(int error) {
+    return error == ECONNRESET || error == ECONNABORTED || error == ETIMEDOUT || error == EHOSTUNREACH ||
+           error == ENETUNREACH;
+}
+
+/* `call` moves `part` bytes of `file` after the first `done`. `is_owed` says whether it should have moved all. */
 #define TRANSFER(piece, is_owed, call) ({ \
     size_t most = piece, done = 0, part; \
     ssize_t more; \
     int64_t before; \
     do before = interruptions(), part = MIN(size - done, most), more = call; \
-    while (more > 0 && (done += more) < size && ((size_t)more == part || (interruptions() != before && (is_owed)))); \
-    done ? (ssize_t)done : more; })
-
-static int is_regular(int file) {
-    struct stat status;
-    return !syscall(SYS_fstat, file, &status) && S_ISREG(status.st_mode);
-}
+    while (more > 0 ? (done += more) < size && ((size_t)more == part || (interruptions() != before && (is_owed))) \
+                    : more < 0 && interruptions() != before && is_unrestarted(file)); \
+    done && !(more < 0 && is_told_once(errno)) ? (ssize_t)done : more; })
 
 /* Whether all that it has is there already, so that a second read never waits for a writer.
  * The devices are /dev/zero, /dev/random and /dev/urandom. */
@@ -46,6 +58,13 @@ static int is_stored(int file) {
     dev_t device = S_ISCHR(status.st_mode) ? status.st_rdev : 0;
     return S_ISREG(status.st_mode) || S_ISBLK(status.st_mode) || device == makedev(1, 5) ||
            device == makedev(1, 8) || device == makedev(1, 9);
+}
+
+/* 0 if it is no socket. */
+static int type_of_socket(int file) {
+    int type = 0, saved = errno;
+    getsockopt(file, SOL_SOCKET, SO_TYPE, &type, &(socklen_t){sizeof type});
+    return errno = saved, type;
 }
 
 static size_t size_of(const struct iovec *pieces, int count) {
@@ -95,6 +114,7 @@ EXPORT ssize_t readv(int file, const struct iovec *pieces, int count) { return p
 
 EXPORT size_t fread(void *data, size_t each, size_t count, FILE *stream) {
     size_t size = each * count;
+    const int file = -1; /* libc gives no error as a count */
     return each ? TRANSFER(READ_PIECE, 0, NEXT(fread)(data + done, 1, part, stream)) / each : 0;
 }
 
@@ -104,17 +124,21 @@ struct writing { size_t piece; int is_split_append; off_t end; };
 /* The kernel keeps an append whole, so room is made for all of it. Half of a window can be had. */
 static struct writing plan_write(int file, size_t size, int flags) {
     if (size <= WRITE_PIECE || !page || !(is_paging || is_in_memory(file))) return (struct writing){WHOLE};
-    int appends = (flags & RWF_APPEND || syscall(SYS_fcntl, file, F_GETFL) & O_APPEND) && is_regular(file);
-    if (!appends || (page->window && (int64_t)size > page->window / 2)) return (struct writing){WRITE_PIECE, appends};
+    if (type_of_socket(file) > SOCK_STREAM) return (struct writing){WHOLE}; /* it is one message */
+    struct stat status;
+    int appends = (flags & RWF_APPEND || syscall(SYS_fcntl, file, F_GETFL) & O_APPEND) &&
+                  !syscall(SYS_fstat, file, &status) && S_ISREG(status.st_mode);
+    if (!appends) return (struct writing){WRITE_PIECE};
+    if (page->window && (int64_t)size > page->window / 2) return (struct writing){WRITE_PIECE, 1, status.st_size};
     settle(0, size);
     return (struct writing){WHOLE};
 }
 
-/* Follows each piece. If another's bytes have come between two pieces of an append, the task fails. */
+/* Follows each piece. If another's bytes may have come between two pieces of an append, the task fails. */
 static ssize_t note_written(int file, struct writing *plan, ssize_t size) {
     struct stat status;
     if (!plan->is_split_append || size <= 0 || syscall(SYS_fstat, file, &status)) return size;
-    if (plan->end && status.st_size != plan->end + size) {
+    if (status.st_size != plan->end + size) {
         page->paging_error = errno = EMSGSIZE;
         return -1;
     }
@@ -150,11 +174,20 @@ EXPORT ssize_t pwritev(int file, const struct iovec *pieces, int count, off_t at
 }
 EXPORT ssize_t writev(int file, const struct iovec *pieces, int count) { return pwritev2(file, pieces, count, -1, 0); }
 
-/* libc goes on after a short write by itself. It keeps an append whole only on an unbuffered stream. */
+static ssize_t put(const void *data, size_t size, FILE *stream, struct writing *plan) {
+    size_t taken = NEXT(fwrite)(data, 1, size, stream);
+    if (!plan->is_split_append) return taken;
+    return fflush(stream) || note_written(fileno(stream), plan, taken) < 0 ? 0 : taken;
+}
+
+/* libc goes on after a short write by itself. */
 EXPORT size_t fwrite(const void *data, size_t each, size_t count, FILE *stream) {
     if (is_second_run() && !__fpending(stream)) fence(fileno(stream), WRITE, ftello(stream));
-    size_t size = each * count, piece = size > WRITE_PIECE ? plan_write(fileno(stream), size, 0).piece : WHOLE;
-    return each ? TRANSFER(piece, 0, NEXT(fwrite)(data + done, 1, part, stream)) / each : 0;
+    size_t size = each * count;
+    int file = size > WRITE_PIECE ? fileno(stream) : -1;
+    struct writing plan = plan_write(file, size, 0);
+    plan.end += __fpending(stream);
+    return each ? TRANSFER(plan.piece, 0, put(data + done, part, stream, &plan)) / each : 0;
 }
 
 EXPORT ssize_t sendfile(int file, int source, off_t *at, size_t size) {
@@ -171,46 +204,43 @@ EXPORT int posix_fallocate(int file, off_t at, off_t size) {
 }
 
 /* A datagram needs no connection, and is never sent in part. */
-EXPORT ssize_t sendto(int socket, const void *data, size_t size, int flags, __CONST_SOCKADDR_ARG address,
+EXPORT ssize_t sendto(int file, const void *data, size_t size, int flags, __CONST_SOCKADDR_ARG address,
                       socklen_t length) {
     slackwater_connections += length > 0;
-    note_sending(socket);
-    return TRANSFER(WHOLE, 1, done ? NEXT(send)(socket, data + done, part, flags & ~MSG_FASTOPEN)
-                                   : NEXT(sendto)(socket, data, part, flags, address, length));
+    note_sending(file);
+    return TRANSFER(WHOLE, 1, done ? NEXT(send)(file, data + done, part, flags & ~MSG_FASTOPEN)
+                                   : NEXT(sendto)(file, data, part, flags, address, length));
 }
-EXPORT ssize_t send(int socket, const void *data, size_t size, int flags) {
-    return note_sending(socket), TRANSFER(WHOLE, 1, NEXT(send)(socket, data + done, part, flags));
+EXPORT ssize_t send(int file, const void *data, size_t size, int flags) {
+    return note_sending(file), TRANSFER(WHOLE, 1, NEXT(send)(file, data + done, part, flags));
 }
-EXPORT ssize_t sendmsg(int socket, const struct msghdr *message, int flags) {
+EXPORT ssize_t sendmsg(int file, const struct msghdr *message, int flags) {
     const struct iovec *pieces = message->msg_iov;
     size_t count = message->msg_iovlen, size = size_of(pieces, count);
-    note_sending(socket);
-    return TRANSFER_PIECES(WHOLE, 1, done && number ? NEXT(send)(socket, some->iov_base, part, flags & ~MSG_FASTOPEN)
-                                                    : NEXT(sendmsg)(socket, message, flags));
+    note_sending(file);
+    return TRANSFER_PIECES(WHOLE, 1, done && number ? NEXT(send)(file, some->iov_base, part, flags & ~MSG_FASTOPEN)
+                                                    : NEXT(sendmsg)(file, message, flags));
 }
 
-static int waits_for_all(int socket, int flags) {
-    int type = 0;
-    if ((flags & (MSG_WAITALL | MSG_PEEK)) == MSG_WAITALL)
-        getsockopt(socket, SOL_SOCKET, SO_TYPE, &type, &(socklen_t){sizeof type});
-    return type == SOCK_STREAM;
+static int waits_for_all(int file, int flags) {
+    return (flags & (MSG_WAITALL | MSG_PEEK)) == MSG_WAITALL && type_of_socket(file) == SOCK_STREAM;
 }
 
-EXPORT ssize_t recvfrom(int socket, void *data, size_t size, int flags, __SOCKADDR_ARG address, socklen_t *length) {
-    return TRANSFER(WHOLE, waits_for_all(socket, flags), done ? NEXT(recv)(socket, data + done, part, flags)
-                                                              : NEXT(recvfrom)(socket, data, part, flags, address, length));
+EXPORT ssize_t recvfrom(int file, void *data, size_t size, int flags, __SOCKADDR_ARG address, socklen_t *length) {
+    return TRANSFER(WHOLE, waits_for_all(file, flags), done ? NEXT(recv)(file, data + done, part, flags)
+                                                              : NEXT(recvfrom)(file, data, part, flags, address, length));
 }
-EXPORT ssize_t recv(int socket, void *data, size_t size, int flags) {
-    return TRANSFER(WHOLE, waits_for_all(socket, flags), NEXT(recv)(socket, data + done, part, flags));
+EXPORT ssize_t recv(int file, void *data, size_t size, int flags) {
+    return TRANSFER(WHOLE, waits_for_all(file, flags), NEXT(recv)(file, data + done, part, flags));
 }
 
 /* Descriptors that come with the bytes end a read anyway, so one that has room for those is left alone. */
-EXPORT ssize_t recvmsg(int socket, struct msghdr *message, int flags) {
-    if (!(flags & MSG_WAITALL) || message->msg_controllen) return NEXT(recvmsg)(socket, message, flags);
+EXPORT ssize_t recvmsg(int file, struct msghdr *message, int flags) {
+    if (!(flags & MSG_WAITALL) || message->msg_controllen) return NEXT(recvmsg)(file, message, flags);
     const struct iovec *pieces = message->msg_iov;
     size_t count = message->msg_iovlen, size = size_of(pieces, count);
-    return TRANSFER_PIECES(WHOLE, waits_for_all(socket, flags),
-                           done && number ? NEXT(recv)(socket, some->iov_base, part, flags) : NEXT(recvmsg)(socket, message, flags));
+    return TRANSFER_PIECES(WHOLE, waits_for_all(file, flags),
+                           done && number ? NEXT(recv)(file, some->iov_base, part, flags) : NEXT(recvmsg)(file, message, flags));
 }
 
 WITH_64(pread); WITH_64(preadv); WITH_64(pwrite); WITH_64(pwritev); WITH_64(sendfile); WITH_64(posix_fallocate);
