@@ -8,38 +8,65 @@ import pytest
 from botocore.exceptions import EndpointConnectionError
 
 from tests.deploy.processes import free_port
-from tests.objects.store import Store
+
+ON_THE_CUT = {"workers": ["w1"], "allow_other_workers": True}
 
 
-def test_its_reads_and_writes_go_to_another_machine_unless_that_repeats_something(
-    fleet, monkeypatch, tmp_path
-):
-    with Store() as store:
-        options = dict(store.options)
-        routes = options.pop("endpoint_url"), f"http://127.0.0.1:{free_port()}"
-        monkeypatch.setenv("AWS_ENDPOINT_URL", routes[0])
-        fleet.scheduler()
-        for index, route in enumerate(routes):
-            fleet.environment |= {"AWS_ENDPOINT_URL": route, "AWS_MAX_ATTEMPTS": "1"}
-            fleet.worker(f"w{index}", cap="1GiB", machine=index)
-        client = fleet.client()
-        client.wait_for_workers(2, timeout=120)
-        on_the_cut = {"workers": ["w1"], "allow_other_workers": True}
+@pytest.fixture
+def routed(fleet, store, monkeypatch):
+    """A client, options that name no server, and the closed port that w1 takes for the server."""
+    options = dict(store.options)
+    routes = options.pop("endpoint_url"), f"http://127.0.0.1:{free_port()}"
+    monkeypatch.setenv("AWS_ENDPOINT_URL", routes[0])
+    fleet.scheduler()
+    for index, route in enumerate(routes):
+        fleet.environment |= {"AWS_ENDPOINT_URL": route, "AWS_MAX_ATTEMPTS": "1"}
+        fleet.environment["AWS_EC2_METADATA_DISABLED"] = "true"
+        fleet.worker(f"w{index}", cap="1GiB", machine=index)
+    client = fleet.client(set_as_default=True)
+    client.wait_for_workers(2, timeout=120)
+    return client, options, routes[1]
 
-        def look(note=None):
-            import s3fs
 
-            if note:
-                with open(note, "a") as file:
-                    file.write(os.environ["AWS_ENDPOINT_URL"] + "\n")
-            return len(s3fs.S3FileSystem(**options).find("bucket/out", refresh=True))
+def test_its_reads_and_writes_go_to_another_machine_unless_that_repeats_something(routed, tmp_path):
+    client, options, closed = routed
 
-        frame = dd.from_pandas(pd.DataFrame({"n": range(8)}), npartitions=8)
-        writing = frame.to_parquet("s3://bucket/out", storage_options=options, compute=False)
-        client.compute(writing).result(120)
-        assert client.submit(look, **on_the_cut).result(120) == 8
-        with pytest.raises(EndpointConnectionError):
-            client.submit(look, pure=False, workers=["w1"]).result(120)
-        with pytest.raises(EndpointConnectionError):
-            client.submit(look, tmp_path / "note", **on_the_cut).result(120)
-        assert (tmp_path / "note").read_text().split() == [routes[1]]
+    def look(note=None):
+        import s3fs
+
+        if note:
+            with open(note, "a") as file:
+                file.write(os.environ["AWS_ENDPOINT_URL"] + "\n")
+        return len(s3fs.S3FileSystem(**options).find("bucket/parquet", refresh=True))
+
+    assert client.submit(look, **ON_THE_CUT).result(120) == 0
+    with pytest.raises(EndpointConnectionError):
+        client.submit(look, pure=False, workers=["w1"]).result(120)
+    with pytest.raises(EndpointConnectionError):
+        client.submit(look, tmp_path / "note", **ON_THE_CUT).result(120)
+    assert (tmp_path / "note").read_text().split() == [closed]
+
+    # Last, since the worker is avoided once several tasks have failed there.
+    frame = dd.from_pandas(pd.DataFrame({"n": range(8)}), npartitions=8)
+    for kind, path in ("parquet", "parquet"), ("csv", "csv/*.csv"), ("json", "json/*.json"):
+        getattr(frame, f"to_{kind}")(f"s3://bucket/{path}", storage_options=options)
+        read = getattr(dd, f"read_{kind}")(f"s3://bucket/{path}", storage_options=options)
+        assert sorted(read.n.compute()) == list(range(8))
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="journal/bugs/arrow-without-its-bucket.md")
+def test_a_read_through_arrows_own_client_goes_to_another_machine(routed, store):
+    def read():
+        from pyarrow import fs
+
+        system = fs.S3FileSystem(
+            access_key="dummy",
+            secret_key="dummy",
+            region="us-east-1",
+            endpoint_override=os.environ["AWS_ENDPOINT_URL"],
+            retry_strategy=fs.AwsStandardS3RetryStrategy(1),
+        )
+        return system.open_input_stream("bucket/word").read()
+
+    store.objects["word"] = b"here"
+    assert routed[0].submit(read, **ON_THE_CUT).result(120) == b"here"
