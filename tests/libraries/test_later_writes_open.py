@@ -1,0 +1,209 @@
+"""Open bugs in what a write waits for and clears, and in the version that a task reads."""
+
+import io
+import os
+import time
+from contextlib import suppress
+
+import dask
+import dask.bag as db
+import dask.dataframe as dd
+import numpy as np
+import pandas as pd
+import pyarrow.orc
+import pytest
+import xarray as xr
+from s3fs.utils import FileExpired
+
+from slackwater import Event, get_client
+from slackwater.client.session.state import Session
+from tests.libraries.s3 import S3
+
+ROWS = pd.DataFrame({"a": range(40)})
+KEYS = {"AWS_ACCESS_KEY_ID": "dummy", "AWS_SECRET_ACCESS_KEY": "dummy"}
+
+
+def bug(name):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
+
+
+def is_refused(write):
+    try:
+        write()
+    except ValueError as error:
+        return "you are reading" in str(error)
+    return False
+
+
+def without_endpoint(s3):
+    return {name: each for name, each in s3.options.items() if name != "endpoint_url"}
+
+
+@pytest.fixture
+def out(tmp_path):
+    return os.path.realpath(tmp_path / "out")
+
+
+@bug("unwanted-tasks-write-is-not-waited-for")
+def test_a_write_waits_for_one_that_a_failed_jobs_task_submitted(default, out):
+    def part(_):
+        Event("writing").set()
+        Event("may write").wait(60)
+        return pd.DataFrame({"a": [1]})
+
+    def export():
+        get_client()
+        dd.from_map(part, [0], meta={"a": int}).to_parquet(out)
+
+    def fail():
+        Event("writing").wait(60)
+        raise ValueError
+
+    with pytest.raises(ValueError):
+        dask.compute(dask.delayed(export)(), dask.delayed(fail)())
+    left = default.session.ask("writers_ended", {"targets": [out], "seconds": 3})
+    may_still_write = any(default.processing().values())
+    Event("may write").set()
+    assert left or not may_still_write
+
+
+@bug("write-in-a-once-task-waits-for-itself")
+def test_a_spared_task_does_not_wait_for_itself(default, out):
+    def summary():
+        client = get_client()
+        Event("summing").set()
+        Event("interrupted").wait(60)
+        asked = {"targets": [f"{out}/0.csv"], "seconds": 5, "parent": client.parent}
+        left = client.session.ask("writers_ended", asked)
+        with open(f"{out}.draft", "w") as file:
+            file.write("".join(left))
+        os.rename(f"{out}.draft", f"{out}.left")
+
+    def interrupt(*_):
+        Event("summing").wait(60)
+        raise KeyboardInterrupt
+
+    files = dd.from_pandas(ROWS, 1).to_csv(f"{out}/*.csv", compute=False)
+    with dask.annotate(once=True):
+        summed = dask.delayed(summary)()
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr("slackwater.client.work.collect", interrupt)
+        patch.setattr("slackwater.dask_compat.writing.targets.STOPPING_SECONDS", 0.1)
+        dask.compute(files, summed)
+    Event("interrupted").set()
+    deadline = time.monotonic() + 60
+    while not os.path.exists(f"{out}.left") and time.monotonic() < deadline:
+        time.sleep(0.02)
+    with open(f"{out}.left") as file:
+        assert not file.read()
+
+
+@bug("wide-writes-freeze-the-scheduler")
+def test_many_files_at_the_top_of_a_bucket_are_few_targets(default, monkeypatch):
+    counts, ask = [], Session.ask
+
+    def note(session, verb, arguments, *rest):
+        if verb == "writers_ended":
+            counts.append(len(arguments["targets"]))
+        return ask(session, verb, arguments, *rest)
+
+    monkeypatch.setattr(Session, "ask", note)
+    with S3() as s3:
+        dd.from_pandas(ROWS, 40).to_csv("s3://bucket/*.csv", storage_options=s3.options)
+    assert max(counts) <= 16
+
+
+@bug("some-writers-name-no-target")
+@pytest.mark.parametrize("kind", ["sql", "netcdf"])
+def test_these_writers_ask_about_their_targets_too(default, out, monkeypatch, kind):
+    verbs, ask = [], Session.ask
+
+    def note(session, verb, *rest):
+        verbs.append(verb)
+        return ask(session, verb, *rest)
+
+    monkeypatch.setattr(Session, "ask", note)
+    if kind == "sql":
+        options = {"isolation_level": "AUTOCOMMIT"}
+        dd.from_pandas(ROWS, 1).to_sql("t", f"sqlite:///{out}", engine_kwargs=options)
+    else:
+        xr.Dataset({"a": ("t", np.ones(4))}).chunk().to_netcdf(out, compute=False).compute()
+    assert "writers_ended" in verbs
+
+
+READS = {
+    "optimized": lambda out: (dd.read_parquet(f"{out}/0.parquet") + 1).optimize(),
+    "text": lambda out: db.read_text(f"{out}/0.csv").map(lambda a: {"a": a}).to_dataframe(),
+    "orc": lambda out: dd.read_orc(f"{out}/0.orc"),
+    "bag": lambda out: dd.read_parquet(f"{out}/0.parquet").to_bag().to_dataframe(columns=["a"]),
+}
+
+
+@bug("write-still-clears-its-own-input")
+@pytest.mark.parametrize("kind", READS)
+def test_a_frames_input_is_not_cleared(default, out, kind):
+    os.mkdir(out)
+    ROWS.to_parquet(f"{out}/0.parquet"), ROWS.to_orc(f"{out}/0.orc"), ROWS.to_csv(f"{out}/0.csv")
+    assert is_refused(lambda: READS[kind](out).to_parquet(out, overwrite=True, compute=False))
+
+
+@bug("write-still-clears-its-own-input")
+def test_nor_if_only_one_side_names_the_endpoint(default, monkeypatch):
+    with S3() as s3:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", s3.options["endpoint_url"])
+        s3.objects["t/0.parquet"] = ROWS.to_parquet()
+        rows = dd.read_parquet("s3://bucket/t", storage_options=s3.options)
+        options = without_endpoint(s3) | {"skip_instance_cache": True}
+        given = {"overwrite": True, "compute": False, "storage_options": options}
+        assert is_refused(lambda: rows.to_parquet("s3://bucket/t", **given))
+
+
+@bug("write-still-clears-its-own-input")
+@pytest.mark.filterwarnings("ignore")
+def test_nor_is_a_zarr_array_that_is_still_being_persisted(default, out):
+    xr.Dataset({"a": ("t", np.ones(4))}).chunk(t=1).to_zarr(out, consolidated=False)
+    unread = default.persist(xr.open_zarr(out, consolidated=False), workers=["not yet started"])
+    assert is_refused(lambda: unread.to_zarr(out, mode="w", consolidated=False, compute=False))
+
+
+@bug("write-still-clears-its-own-input")
+def test_nor_is_a_table(default, out):
+    url = f"sqlite:///{out}"
+    ROWS.rename_axis("i").to_sql("t", url)
+    rows = dd.read_sql_table("t", url, "i", npartitions=40)
+    assert is_refused(lambda: rows.to_sql("t", url, if_exists="replace", compute=False))
+
+
+@bug("overwrite-clears-the-clients-store")
+def test_a_job_clears_the_store_that_it_writes_to(default, monkeypatch):
+    with S3() as own, S3() as jobs:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", own.options["endpoint_url"])
+        own.objects["t/older.parquet"] = ROWS.to_parquet()
+        options = without_endpoint(own) | {"skip_instance_cache": True}
+        with default.job_environment(KEYS | {"AWS_ENDPOINT_URL": jobs.options["endpoint_url"]}):
+            rows = dd.from_pandas(ROWS, 1)
+            rows.to_parquet("s3://bucket/t", overwrite=True, storage_options=options)
+        assert own.objects
+
+
+def encoded(kind, count):
+    rows, file = pd.DataFrame({"a": range(count)}), io.BytesIO()
+    if kind == "orc":
+        table = pyarrow.Table.from_pandas(rows)
+        pyarrow.orc.write_table(table, file, stripe_size=1024, batch_size=5000)
+    else:
+        rows.to_parquet(file, row_group_size=5000)
+    return file.getvalue()
+
+
+@bug("other-readers-keep-a-replaced-objects-plan")
+@pytest.mark.parametrize(("kind", "more"), [("orc", {}), ("parquet", {"max_concurrency": 1})])
+def test_a_replaced_object_is_read_whole_or_not_at_all(default, kind, more):
+    with S3() as s3:
+        s3.objects["rows"] = encoded(kind, 10_000)
+        given = {"storage_options": s3.options | more}
+        given |= {"split_row_groups": True} if kind == "parquet" else {}
+        planned = getattr(dd, f"read_{kind}")("s3://bucket/rows", **given)
+        s3.objects["rows"] = encoded(kind, 20_000)
+        with suppress(FileExpired):
+            assert len(planned.compute()) == 20_000
