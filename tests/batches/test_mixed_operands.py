@@ -10,12 +10,6 @@ import pytest
 from .programs import check
 
 N = np.arange(900)
-IS_PANDAS_2 = pd.__version__.startswith("2.")
-
-
-def open_bug(name, applies=True):
-    reason = f"journal/bugs/{name}.md"
-    return pytest.mark.xfail(applies, strict=True, raises=AssertionError, reason=reason)
 
 
 def compare(monkeypatch, tmp_path, program, **columns):
@@ -24,21 +18,29 @@ def compare(monkeypatch, tmp_path, program, **columns):
     check(monkeypatch, random.Random(1), lambda: frame.assign(made=program(frame)), 12_000)
 
 
-@open_bug("two-types-in-one-step-depend-on-the-cap")
 def test_times_compared_with_text(monkeypatch, tmp_path):
     times = N.astype("M8[D]")
     texts = np.where(N == 899, "unknown", times.astype(str))
     compare(monkeypatch, tmp_path, lambda f: f.x == f.y, x=times.astype("M8[us]"), y=texts)
 
 
-@open_bug("two-types-in-one-step-depend-on-the-cap", not IS_PANDAS_2)
 def test_integers_replaced_by_floats(monkeypatch, tmp_path):
     floats = np.where(N == 899, np.nan, N)
     compare(monkeypatch, tmp_path, lambda f: f.x.where(f.x > 0, f.y), x=N, y=floats)
 
 
-@open_bug("pandas-2-times-take-a-neighbours-offset", IS_PANDAS_2)
 def test_times_with_and_without_offsets(monkeypatch, tmp_path):
     texts = np.where(N == 0, "2020-01-01T12:00+05:00", "2020-01-01T12:00")
     options = {"format": "ISO8601", "utc": True}
     compare(monkeypatch, tmp_path, lambda f: dd.to_datetime(f.x, **options), x=texts)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/categories-compared-with-times-depend-on-the-cap.md",
+)
+def test_times_compared_with_categories(monkeypatch, tmp_path):
+    times = (N % 5).astype("M8[D]")
+    texts = pd.Categorical(np.where(N == 899, "unknown", times.astype(str)))
+    compare(monkeypatch, tmp_path, lambda f: f.x == f.y, x=times.astype("M8[us]"), y=texts)

@@ -1,5 +1,6 @@
 """What ends a transfer in the kernel ends it in a task too, and nothing else does."""
 
+import contextlib
 import ctypes
 import errno
 import os
@@ -30,10 +31,14 @@ link.close()
 READER = f"""
 import os, signal, sys
 taken, process, thread = 0, os.getppid(), sys.argv[1]
+def await_sleep():
+    while "(sleeping)" not in open(f"/proc/{{process}}/task/{{thread}}/status").read():
+        pass
+if sys.argv[3] == "True":
+    await_sleep(), os.kill(process, signal.SIGURG), await_sleep()
 while taken < {60 * MIB}:
     taken += len(os.read(0, 4096))
-while open(f"/proc/{{process}}/task/{{thread}}/stat").read().rpartition(")")[2].split()[0] != "S":
-    pass
+await_sleep()
 os.kill(process, signal.SIGUSR2)
 os.read(int(sys.argv[2]), 1)
 while os.read(0, 65536):
@@ -61,7 +66,6 @@ def small():
         yield own
 
 
-@open_bug("late-tick-continues-an-ended-call")
 def test_a_reset_is_no_clean_end(small):
     def download():
         with socket.create_server(("127.0.0.1", 0)) as server:
@@ -77,13 +81,21 @@ def test_a_reset_is_no_clean_end(small):
     assert [small.submit(download, pure=False).result(60) for _ in range(3)] == ["reset"] * 3
 
 
-@open_bug("late-tick-continues-an-ended-call")
-def test_the_tasks_own_signal_ends_a_send_that_has_used_the_processor(small):
+@pytest.mark.parametrize(
+    "is_restarted", [False, pytest.param(True, marks=open_bug("restarted-call-hides-a-signal"))]
+)
+def test_the_tasks_own_signal_ends_a_long_send(small, is_restarted):
+    """A tick restarts a call that has moved nothing yet."""
+
     def upload():
         (ours, theirs), (woken, wakes) = socket.socketpair(), os.pipe()
         os.set_blocking(wakes, False)
+        with contextlib.suppress(BlockingIOError):
+            while is_restarted:
+                ours.send(bytes(4096), socket.MSG_DONTWAIT)
         usual = signal.signal(signal.SIGUSR2, lambda *_: None), signal.set_wakeup_fd(wakes)
         command = [sys.executable, "-c", READER, str(threading.get_native_id()), str(woken)]
+        command.append(str(is_restarted))
         with subprocess.Popen(command, stdin=theirs, pass_fds=[woken]), ours, theirs:
             sent = ours.send(bytes(64 * MIB))
         signal.signal(signal.SIGUSR2, usual[0]), signal.set_wakeup_fd(usual[1])
@@ -93,16 +105,21 @@ def test_the_tasks_own_signal_ends_a_send_that_has_used_the_processor(small):
     assert max(small.submit(upload, pure=False).result(60) for _ in range(3)) < 64 * MIB
 
 
-@open_bug("paged-socket-calls-differ")
-def test_a_paged_receive_with_a_timeout_is_not_interrupted(small):
+@pytest.mark.parametrize(
+    "how", ["recv", pytest.param("recvmsg", marks=open_bug("paged-recvmsg-is-interrupted"))]
+)
+def test_a_paged_receive_with_a_timeout_is_not_interrupted(small, how):
     def receive():
         ours, theirs = socket.socketpair()
         ours.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", 0, 200_000))
         libc, room, errors = ctypes.CDLL(None, use_errno=True), ctypes.create_string_buffer(9), []
+        piece = ctypes.create_string_buffer(struct.pack("PN", ctypes.addressof(room), 9))
+        fields = struct.pack("PIPNPNi", 0, 0, ctypes.addressof(piece), 1, 0, 0, 0)
+        given = (room, 9) if how == "recv" else (ctypes.create_string_buffer(fields, 64),)
         with ours, theirs:
             for _ in range(3):
                 kept = b"x" * CAP
-                libc.recv(ours.fileno(), room, 9, 0)
+                getattr(libc, how)(ours.fileno(), *given, 0)
                 errors.append(ctypes.get_errno())
                 del kept
         return errors
@@ -110,7 +127,6 @@ def test_a_paged_receive_with_a_timeout_is_not_interrupted(small):
     assert small.submit(receive).result(120) == [errno.EAGAIN] * 3
 
 
-@open_bug("paged-socket-calls-differ")
 def test_a_paged_datagram_is_whole_or_refused(small):
     def send():
         kept, (ours, theirs) = b"x" * CAP, socket.socketpair(type=socket.SOCK_DGRAM)
@@ -123,7 +139,6 @@ def test_a_paged_datagram_is_whole_or_refused(small):
     assert small.submit(send).result(120) in (None, 4 + 2 * MIB)
 
 
-@open_bug("paged-append-is-torn-unnoticed")
 def test_a_long_append_to_an_unbuffered_stream_is_whole_or_fails(small, tmp_path):
     def append():
         libc = ctypes.CDLL(None)

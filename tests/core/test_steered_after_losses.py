@@ -1,15 +1,9 @@
 """A task that was kept off a machine for its losses does not wait for ever beside it."""
 
-import pytest
+from slackwater.protocol.tasks import Recall, Returned
+from tests.core.graph_rig import Rig, sent
 
-from tests.core.graph_rig import Rig
 
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/lost-task-waits-beside-an-idle-worker.md",
-)
 def test_a_machine_that_has_recovered_takes_what_the_others_have_no_slot_for():
     rig = Rig("busy")
     for _ in range(rig.cluster.workers["busy"].slots):
@@ -20,5 +14,9 @@ def test_a_machine_that_has_recovered_takes_what_the_others_have_no_slot_for():
         rig.kills["mended"] += 1
         rig.join("mended")
         rig.pass_time(10)
-    rig.pass_time(660)
+    rig.pass_time(60)
+    busy = rig.cluster.workers["busy"]
+    assert any(result.key in each.keys for each in sent(busy, Recall))
+    rig.say(busy, Returned([result.key]))
+    rig.pass_time(1)
     assert result.task.worker is rig.cluster.workers["mended"]
