@@ -22,7 +22,8 @@ That is as if the task's had come just before the call, which it always can.
 The first version counted ticks of CPU time too. Those come as any long call returns and cut nothing,
 so in plain tasks an alarm no longer ended a `sendall`, and the further call took a socket's one
 `ECONNRESET`. They are not counted now, and such an error is returned in place of the count. A call on a
-socket with a timeout is not restarted by the kernel, so the gate makes it again.
+socket with a timeout is not restarted by the kernel, so the gate makes it again. Nor does a tick count if
+the kernel restarts its call, which the saved program counter shows: an alarm seconds later passed for ours.
 
 A read with `MSG_WAITALL` is owed all its bytes too, and is treated alike. A
 plain read of a pipe or socket promises only what has come, so it is never continued. Reading in

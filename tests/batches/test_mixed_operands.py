@@ -5,7 +5,6 @@ import random
 import dask.dataframe as dd
 import numpy as np
 import pandas as pd
-import pytest
 
 from .programs import check
 
@@ -35,11 +34,6 @@ def test_times_with_and_without_offsets(monkeypatch, tmp_path):
     compare(monkeypatch, tmp_path, lambda f: dd.to_datetime(f.x, **options), x=texts)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/categories-compared-with-times-depend-on-the-cap.md",
-)
 def test_times_compared_with_categories(monkeypatch, tmp_path):
     times = (N % 5).astype("M8[D]")
     texts = pd.Categorical(np.where(N == 899, "unknown", times.astype(str)))

@@ -56,10 +56,6 @@ os.write(file, b"line")
 pytestmark = pytest.mark.filterwarnings("ignore:a task was stopped")
 
 
-def open_bug(name):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
-
-
 @pytest.fixture(scope="module")
 def small():
     with Client(n_workers=1, threads_per_worker=1, memory_limit=CAP, set_as_default=False) as own:
@@ -81,9 +77,7 @@ def test_a_reset_is_no_clean_end(small):
     assert [small.submit(download, pure=False).result(60) for _ in range(3)] == ["reset"] * 3
 
 
-@pytest.mark.parametrize(
-    "is_restarted", [False, pytest.param(True, marks=open_bug("restarted-call-hides-a-signal"))]
-)
+@pytest.mark.parametrize("is_restarted", [False, True])
 def test_the_tasks_own_signal_ends_a_long_send(small, is_restarted):
     """A tick restarts a call that has moved nothing yet."""
 
@@ -105,9 +99,7 @@ def test_the_tasks_own_signal_ends_a_long_send(small, is_restarted):
     assert max(small.submit(upload, pure=False).result(60) for _ in range(3)) < 64 * MIB
 
 
-@pytest.mark.parametrize(
-    "how", ["recv", pytest.param("recvmsg", marks=open_bug("paged-recvmsg-is-interrupted"))]
-)
+@pytest.mark.parametrize("how", ["recv", "recvmsg"])
 def test_a_paged_receive_with_a_timeout_is_not_interrupted(small, how):
     def receive():
         ours, theirs = socket.socketpair()

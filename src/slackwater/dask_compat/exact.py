@@ -188,9 +188,12 @@ def _dtypes(value: Any, columns: tuple[Any, ...] | None = None) -> list[Any]:
 def _go_together(operation: Operation, dtypes: list[Any]) -> bool:
     """pandas converts one column to another's type only if all of its rows allow that."""
     if operation is Operation.REPLACE:  # the booleans are conditions
-        return all(same_dtype(dtypes[0], each) or each.kind == "b" for each in dtypes)
+        own = dtypes[0]
+        return all(same_dtype(own, each) or each.kind == "b" != own.kind for each in dtypes)
     if operation in (Operation.COMPARE, Operation.ARITHMETIC):
-        return len({family_of(each) in Types.TEXT | Types.OBJECTS for each in dtypes}) < 2
+        families = set(map(family_of, dtypes))
+        apart = Types.TEXT | Types.OBJECTS, Types.CATEGORIES
+        return all(len({each in some for each in families}) < 2 for some in apart)
     return True
 
 

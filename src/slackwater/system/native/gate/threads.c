@@ -99,9 +99,11 @@ static void start_timer(void) {
     start_counting();
 }
 
+static void on_timer(int number, siginfo_t *cause, void *context) { on_tick(is_restarting(context) ? 0 : number); }
+
 void start_ticking(void) {
     static int has_key;
-    struct sigaction action = {.sa_handler = on_tick, .sa_flags = SA_RESTART | SA_ONSTACK};
+    struct sigaction action = {.sa_sigaction = on_timer, .sa_flags = SA_SIGINFO | SA_RESTART | SA_ONSTACK};
     if (!has_key++) pthread_key_create(&ending, end_thread), sigaction(TICK, &action, NULL);
     start_timer();
 }

@@ -16,12 +16,24 @@
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <sys/time.h>
+#include <sys/ucontext.h>
 
 #define READ_PIECE (8 * MIB)
 #define WRITE_PIECE MIB
 #define WHOLE SIZE_MAX /* as the size of a piece */
 
 PER_THREAD volatile int64_t handled;
+
+/* Whether the thread is to make its call afresh when the handler returns, so that nothing was cut. */
+int is_restarting(const void *context) {
+    const mcontext_t *saved = &((const ucontext_t *)context)->uc_mcontext;
+#ifdef __x86_64__
+    const unsigned char *next = (const unsigned char *)saved->gregs[REG_RIP];
+    return next[0] == 0x0f && next[1] == 0x05; /* syscall */
+#else
+    return *(const uint32_t *)saved->pc == 0xd4000001; /* svc 0 */
+#endif
+}
 
 static int64_t interruptions(void) { return handled + (page ? page->resumed : 0); }
 
@@ -236,10 +248,10 @@ EXPORT ssize_t recv(int file, void *data, size_t size, int flags) {
 
 /* Descriptors that come with the bytes end a read anyway, so one that has room for those is left alone. */
 EXPORT ssize_t recvmsg(int file, struct msghdr *message, int flags) {
-    if (!(flags & MSG_WAITALL) || message->msg_controllen) return NEXT(recvmsg)(file, message, flags);
+    int takes_descriptors = message->msg_controllen > 0;
     const struct iovec *pieces = message->msg_iov;
     size_t count = message->msg_iovlen, size = size_of(pieces, count);
-    return TRANSFER_PIECES(WHOLE, waits_for_all(file, flags),
+    return TRANSFER_PIECES(WHOLE, !takes_descriptors && waits_for_all(file, flags),
                            done && number ? NEXT(recv)(file, some->iov_base, part, flags) : NEXT(recvmsg)(file, message, flags));
 }
 
