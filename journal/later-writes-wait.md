@@ -27,6 +27,10 @@ lazy. The answer waits while any of these is left, for a job whose target is the
 - A run of a writer that is stopped or not needed, until its worker reports or its lease ends.
 - Unfinished tasks, if the job's client has not been heard since the question. Being connected is not
   enough, as a dead machine's link looks alive for 30 s. Clients speak at least every 2 s.
+- Unfinished tasks, if a task above their job is still running and is not needed.
+
+A write that an unwanted task has yet to begin has no target to wait for, so its question is refused.
+A `once` task is promised its end, so it is refused only if a later job has written there.
 
 It also waits for runs whose job is unknown, and for the leases of workers that have not been back
 since the scheduler restarted. Targets are stored with the job's batches.
@@ -46,8 +50,22 @@ have `SO_LINGER` of 0. What SeaweedFS 4.18 makes of a `PUT` that ends early, in 
 | By a reset, at once | Empties it, 1 of 5 | Leaves it |
 | By a reset, after its `100 Continue` | Leaves it | Leaves it |
 
-What is left happens at the moment of the kill, so before any later run. Dropping `Expect` would end
-it. That was not done, as a refusal could then show as a broken connection.
+So Dask's writers send no `Expect` with a whole object, and its headers never travel alone. That saves
+a round trip. But a request that is refused or redirected now sends its body in vain, and a store
+that hangs up on it may show as a broken connection.
+
+## What is cleared
+
+The client clears a target before any task runs, which raises two questions.
+
+Is the job yet to read it? A list of the shapes that a graph may have missed six, so one walk now
+enters them all, and only the readers are listed. Futures hide their tasks. Refusing them would break
+`persist()` and then `overwrite=True`, the usual advice, so the clearing waits for them to finish.
+
+Is it the store that tasks will write? Inside `job_environment` it was not. Setting the variables in
+the client would reach its other threads, and each of Dask's many readers and writers opens its file
+system in its own way. So any that is opened in the block gets the job's settings as options. A
+collection from outside the block was still planned on the client's own store.
 
 ## What it costs
 
@@ -68,6 +86,7 @@ write to end, and then takes it over.
 ## What it does not cover
 
 Users' own writing functions, writes of two connected clients, and a rerun on another cluster.
-Writers with no target: `store` to anything but Zarr in a file system, and `to_sql`
-without a ledger. A request that has wholly left its machine and is then delayed in the network or the
+[A write that runs inside a task](bugs/write-inside-a-task-names-no-target.md), and one that an absent
+client's task begins after the rerun. Inputs that are read by a user's own function, through a view,
+or by xarray from anything but Zarr. A request that has wholly left its machine and is then delayed in the network or the
 store, and [clients other than s3fs's](bugs/killed-runs-request-through-arrow.md).

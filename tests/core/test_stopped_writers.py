@@ -91,3 +91,32 @@ def test_a_lost_workers_writer_counts_while_its_lease_lasts(desk):
     assert ann.answer(request) is None
     desk.wait(4)
     assert ann.answer(request).value == []
+
+
+def test_a_write_that_an_unwanted_task_began_is_waited_for(desk):
+    ann, inner = desk.client(1), desk.client(2)
+    write(inner, writes=True, parent=(parent := ann.submit()))
+    ann.change(clients.Release, [parent])
+    request = ann.pose("writers_ended", targets=OUT, seconds=2)
+    desk.wait(1)
+    inner.say(Ping())
+    desk.wait(2)
+    assert ann.answer(request).value == ["job 2-0, which a task began that is no longer wanted"]
+
+
+def test_an_unwanted_task_begins_no_write(desk):
+    ann, inner = desk.client(1), desk.client(2)
+    parent = ann.submit()
+    assert left(inner, parent=parent) == []
+    ann.change(clients.Release, [parent])
+    assert "no longer wanted" in inner.ask("writers_ended", targets=OUT, parent=parent).error
+
+
+def test_spared_tasks_wait_for_no_other_and_give_way_to_a_later_job(desk):
+    ann, inner, bob = desk.client(1), desk.client(2), desk.client(3)
+    desk.worker("b")
+    ann.change(clients.Release, keys := [write(ann, once=True), write(ann, once=True)])
+    assert left(ann) and [left(inner, parent=key) for key in keys] == [[], []]
+    desk.wait(1)
+    write(bob)
+    assert "job 3-0 has written" in inner.ask("writers_ended", targets=OUT, parent=keys[0]).error

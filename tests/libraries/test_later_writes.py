@@ -67,6 +67,7 @@ FILES = {
     "npy": lambda: da.to_npy_stack("link/out", da.ones(4, chunks=2)),
     "hdf": lambda: frame().to_hdf("link/out", key="a"),
     "repeatable": repeatably,
+    "netcdf": lambda: dataset().to_netcdf("link/out", compute=False).compute(),
 }
 
 
@@ -81,13 +82,23 @@ def out(tmp_path, monkeypatch):
 @pytest.mark.parametrize("kind", [*FOLDERS, *FILES])
 def test_every_writer_names_its_target_as_it_is_submitted(default, out, asked, kind):
     (FOLDERS | FILES)[kind]()
-    assert len(asked) == 1 + (kind in (*FOLDERS, "npy"))
+    assert len(asked) == 1 + (kind in (*FOLDERS, "npy", "netcdf"))
     assert all(f"{each}/".startswith(f"{out}/") for each in asked[-1])
 
 
-def test_a_table_is_a_target_too(default, out, asked):
-    frame().to_sql("Rows", f"sqlite:///{out}", if_exists="replace")
+@pytest.mark.parametrize("options", [{}, {"isolation_level": "AUTOCOMMIT"}])
+def test_a_table_is_a_target_too(default, out, asked, options):
+    frame().to_sql("Rows", f"sqlite:///{out}", if_exists="replace", engine_kwargs=options)
     assert [*asked[-1]] == ["table:rows"]
+
+
+def test_any_other_array_is_named_by_its_class(default, asked):
+    class Sink:
+        def __setitem__(self, index, values):
+            pass
+
+    da.store(da.ones(4, chunks=2), Sink(), lock=False)
+    assert [*asked[-1]] == ["array:Sink"]
 
 
 @pytest.mark.parametrize("kind", FOLDERS)

@@ -14,7 +14,7 @@ from fsspec.core import get_fs_token_paths
 
 import slackwater.graph  # noqa: F401
 from slackwater.dask_compat.exchanges import declaring
-from slackwater.dask_compat.reading.blocks import _find_files
+from slackwater.dask_compat.reading.blocks import _Opener
 from slackwater.dask_compat.reading.snapshots import Snapshot
 from slackwater.objects import listing
 from slackwater.objects.listing import list_objects
@@ -104,7 +104,7 @@ def test_a_pattern_finds_what_it_does_for_dask(store, pattern):
     )
     store.objects |= dict.fromkeys(keys, b"x")
     given = {"mode": "rb", "storage_options": store.options}
-    ours = _find_files(f"s3://bucket/{pattern}", **given)
+    ours = _Opener(is_cut=False).find(f"s3://bucket/{pattern}", **given)
     assert ours[1:] == get_fs_token_paths(f"s3://bucket/{pattern}", **given)[1:]
 
 

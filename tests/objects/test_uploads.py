@@ -99,6 +99,27 @@ THROUGH_ARROW = pytest.mark.xfail(
 )
 
 
+def test_a_writers_headers_never_travel_alone():
+    """Some stores make an empty object of them, if the writer is then killed."""
+
+    def serve():
+        with server.accept()[0] as connection:
+            first.append(connection.recv(1 << 16))
+            connection.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+
+    def put(fs):
+        with fs.open("bucket/a", "wb") as file:
+            file.write(b"rows")
+
+    put.replaces_files, first = False, []
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        url = f"http://127.0.0.1:{server.getsockname()[1]}"
+        (thread := threading.Thread(target=serve, daemon=True)).start()
+        whole(put, s3fs.S3FileSystem(key="dummy", secret="dummy", endpoint_url=url))
+        thread.join()
+    assert first[0].startswith(b"PUT") and first[0].endswith(b"\r\n\r\nrows")
+
+
 @pytest.mark.parametrize("kind", ["s3fs", pytest.param("arrow", marks=THROUGH_ARROW)])
 def test_a_killed_writer_sends_nothing_more(kind):
     """Its connection is reset, which drops whatever its kernel has yet to send."""

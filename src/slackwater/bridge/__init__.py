@@ -41,6 +41,8 @@ def install() -> None:
     after_import("s3fs.core", _change_s3fs, needed_by="s3fs")
     after_import("dask.bytes.core", _divert_blocks, needed_by="dask.bytes")
     after_import("dask.dataframe.io.parquet", _divert_parquet, needed_by="dask.dataframe")
+    after_import("dask.dataframe.io.orc.arrow", _divert_orc, needed_by="dask.dataframe.io.orc")
+    after_import("dask.bag.avro", _divert_avro, needed_by="dask.bag.avro")
     for reader in ("pyarrow.dataset", "pyarrow.parquet"):
         after_import(reader, lambda _: after_import("pandas", _register_arrow_types, "pandas.io"))
     for change in _changes_to_distributed():
@@ -99,6 +101,18 @@ def _divert_parquet(package: Any) -> None:
         from slackwater.dask_compat.reading import parquet
 
         parquet.install(reader)
+
+
+def _divert_orc(module: Any) -> None:
+    from slackwater.dask_compat.reading import versions
+
+    versions.install_for_orc(module)
+
+
+def _divert_avro(module: Any) -> None:
+    from slackwater.dask_compat.reading import versions
+
+    versions.install_for_avro(module)
 
 
 def _divert_dask(base: Any) -> None:

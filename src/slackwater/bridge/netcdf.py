@@ -27,7 +27,11 @@ def _to_netcdf(is_ours: Callable[[], bool], original: Original, *args: Any, **kw
 
     A worker that is killed can ruin any file. Still they append, since their tasks may read it."""
     given = by_name(original, args, kwargs)
-    is_path = isinstance(given.get("path", given.get("filepath")), str | os.PathLike)
+    is_path = isinstance(path := given.get("path", given.get("filepath")), str | os.PathLike)
+    if is_path and is_ours():
+        from slackwater.dask_compat.writing.clearing import before_creating
+
+        before_creating(path)
     is_shared = is_path and given.get("engine") != "scipy" and given.get("mode") == "a"
     token = is_written_here.set(not is_shared and given.get("compute", True) and is_ours())
     try:

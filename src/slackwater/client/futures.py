@@ -145,6 +145,14 @@ class Future(Handle, StandIn, Remote, Generic[T]):
         await ends([self], seconds(timeout))
         return await in_turn(partial(self._result, timeout))
 
+    @staticmethod
+    def await_success(futures: Sequence[Future[Any]]) -> None:
+        """Blocks until all have ended, and raises the first one's error. For code below clients."""
+        await_ends(futures)
+        for each in futures:
+            if each.status != "finished":
+                each._result()
+
     def _exception(self) -> BaseException | None:
         failure = self.lease.hold.failure
         with defaults.fetched_through(self.client.link):

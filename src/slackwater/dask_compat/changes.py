@@ -11,6 +11,7 @@ from slackwater.dask_compat import (
     divisions,
     expansion,
     hdf5,
+    job_stores,
     local_config,
     local_runs,
     mapped_files,
@@ -76,6 +77,7 @@ def install() -> None:
     after_import("dask.dataframe.io.hdf", hdf.install)
     after_import("dask.dataframe.dask_expr.io.parquet", hiding.install_for_parquet)
     after_import("fsspec.implementations.local", hiding.install_for_disks)
+    after_import("fsspec.config", job_stores.install)
     listings.install()
     after_import("dask.dataframe.io.sql", sql.install)
     after_import("dask.dataframe.io.json", writers.install_for_json)

@@ -190,7 +190,7 @@ class Compiled:
         apart = exchanges.apart(kinds)
         alone = np.array([bool(each and (each.retries or each.once)) for each in choices])
         alone = alone.repeat(len(topology.live)) if kinds is None else alone[kinds]
-        self._writers, self.targets = writers, targets_of(topology, writers)
+        self._writers, self.targets = writers, targets_of(topology, writers, choices, kinds)
         effects = np.array([*self._writers, *self._lifetimes, *procedures(topology)], np.int32)
         ends = np.concatenate([topology.outputs, effects])
         chains = fuse(topology.edges, topology.live, ends, apart, is_block, alone)

@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from slackwater.objects import downloads
+from slackwater.system import sources
 
 CONNECTIONS = 32  # for each process; botocore's default is 10
 BUSY = (429, 500, 502, 503, 504)
@@ -57,6 +58,7 @@ def install(s3fs: Any) -> None:
             client._is_tuned = True
             client.meta.events.register("before-send.s3.GetObject", _add_range)
             client.meta.events.register("after-call.s3.GetObject", downloads.note)
+            client.meta.events.register("before-send.s3.PutObject", _send_with_body)
             if not _has_own_retries(fs, client):
                 client.meta.events.register_first("needs-retry.s3", _back_off)
         return client
@@ -85,6 +87,12 @@ def _add_range(request: Any, **_: Any) -> None:
             request.headers["Range"] = asked.range
         if asked.signed and not asked.signed.done():
             asked.signed.set_result(request)
+
+
+def _send_with_body(request: Any, **_: Any) -> None:
+    """SeaweedFS stores an empty object if a writer is killed once it has sent only its headers."""
+    if sources.is_signing:
+        request.headers.pop("Expect", None)
 
 
 def _back_off(response: Any, attempts: int, **_: Any) -> float | None:

@@ -344,6 +344,7 @@ class Job:
     slowed_by: dict[str, str] = field(default_factory=dict)  # machines, with what was slow there
     recalled: dict[str, int] = field(default_factory=dict)  # as in Submit
     targets: Sequence[str] = ()  # likewise
+    submitter: int = 0  # the key of the task that last added to it, if any did
     joined_at: int = 0  # the latest run's number, when the cache last gave out its unfinished work
     groups: dict[str, Group] = field(default_factory=dict)
     parked: dict[object, dict[int, None]] = field(default_factory=dict)  # see `core.state.notes`

@@ -15,9 +15,10 @@ from dask.tokenize import normalize_token
 from fsspec.core import OpenFile, get_fs_token_paths
 
 from slackwater.config.limits import KIB, MIB
-from slackwater.dask_compat.diverting import divert
+from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.exchanges.switch import is_on
 from slackwater.dask_compat.reading.snapshots import Snapshot, find_files
+from slackwater.dask_compat.reading.versions import Opener
 from slackwater.objects import is_plain_s3
 
 BEYOND = 128 * KIB  # a block ends with the line that its last byte is in
@@ -58,8 +59,8 @@ def install_in_tasks(core: Any) -> None:
 def _read_bytes(original: Any, /, *args: Any, **kwargs: Any) -> Any:
     if not is_on():
         return original(*args, **kwargs)
-    names = original.__globals__ | {"OpenFile": _open_file, "get_fs_token_paths": _find_files}
-    return FunctionType(original.__code__, names, None, original.__defaults__)(*args, **kwargs)
+    is_cut = by_name(original, args, kwargs).get("blocksize", "as usual") is not None
+    return _Opener(is_cut).call(original, *args, **kwargs)
 
 
 def _read_json(original: Any, /, *args: Any, **kwargs: Any) -> Any:
@@ -79,19 +80,25 @@ def _read_json(original: Any, /, *args: Any, **kwargs: Any) -> Any:
     return FunctionType(original.__code__, names, None, original.__defaults__)(*args, **kwargs)
 
 
-def _find_files(url: Any, **options: Any) -> tuple[Any, str, list[str]]:
-    fs, paths = find_files(
-        url, lambda url: get_fs_token_paths(url, **options)[::2], Snapshot.globbed
-    )
-    return fs, (fs.fs if type(fs) is Snapshot else fs)._fs_token, paths
+class _Opener(Opener):
+    def __init__(self, is_cut: bool) -> None:
+        super().__init__()
+        self._is_cut = is_cut
 
+    def find(self, url: Any, **options: Any) -> tuple[Any, str, list[str]]:
+        fs, paths = find_files(
+            url, lambda url: get_fs_token_paths(url, **options)[::2], Snapshot.globbed
+        )
+        if self._is_cut and type(fs) is not Snapshot:
+            self.note(fs, paths)
+        return fs, (fs.fs if type(fs) is Snapshot else fs)._fs_token, paths
 
-def _open_file(fs: Any, path: str, compression: str | None) -> Any:
-    if type(fs) is not Snapshot:
-        return OpenFile(fs, path, compression=compression)
-    file = OpenFile(fs.fs, path, compression=compression)
-    is_known = path in fs.listed and not file.compression
-    return ListedFile(fs.fs, path, *fs.listed[path]) if is_known else file
+    def open(self, fs: Any, path: str, compression: str | None) -> Any:
+        if type(fs) is not Snapshot:
+            return super().open(fs, path, compression)
+        file = OpenFile(fs.fs, path, compression=compression)
+        is_known = path in fs.listed and not file.compression
+        return ListedFile(fs.fs, path, *fs.listed[path]) if is_known else file
 
 
 def _read_block(original: Any, file: Any, start: int, length: int | None, delimiter: Any) -> Any:

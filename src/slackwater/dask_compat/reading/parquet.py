@@ -14,7 +14,7 @@ from dask.dataframe.io.parquet.arrow import ArrowDatasetEngine
 from fsspec.spec import AbstractFileSystem
 
 from slackwater.dask_compat.diverting import divert
-from slackwater.objects import is_plain_s3
+from slackwater.objects import is_plain_s3, is_s3
 
 if TYPE_CHECKING:
     from slackwater.objects.files import File
@@ -37,7 +37,7 @@ def _call(original: Any, reader: Any, part: Any) -> Any:
     try:
         return original(reader, part)
     finally:  # an error too may come from another version
-        for each in pinned if is_plain_s3(reader.fs) else ():
+        for each in pinned if is_s3(reader.fs) else ():
             _check_version(reader.fs, each)
 
 

@@ -22,6 +22,7 @@ from slackwater.dask_compat.exchanges.switch import is_on
 from slackwater.dask_compat.names import Abridged, mark_for
 from slackwater.dask_compat.reading.parquet import LISTED, pieces_of
 from slackwater.dask_compat.reading.snapshots import Snapshot, find_files
+from slackwater.dask_compat.reading.versions import tags_of
 from slackwater.objects import is_plain_s3
 from slackwater.system.collector import collector_paused
 
@@ -132,7 +133,10 @@ class _Planner(_Engine):  # type: ignore[misc]
     def _construct_collection_plan(cls, info: dict[str, Any]) -> Any:
         plan = _Engine._construct_collection_plan
         if type(info["fs"]) is not Snapshot:
-            return plan(info)
+            tags = tags_of(info["fs"], info["ds"].files)
+            parts, *rest = plan(info)
+            _note_versions(parts if tags else [], {path: (0, tag) for path, tag in tags.items()})
+            return parts, *rest
         return FunctionType(plan.__code__, plan.__globals__ | {"Delayed": _Footers})(cls, info)
 
     @classmethod

@@ -44,7 +44,8 @@ class Snapshot(AbstractFileSystem):  # type: ignore[misc]
 
     cachable, protocol = False, "s3"
 
-    def __init__(self, fs: Any) -> None:
+    def __init__(self, fs: Any, **_: Any) -> None:
+        """fsspec adds the user's settings for S3, which `fs` has."""
         super().__init__()
         self.fs = fs
         self.listed: dict[str, tuple[int, str]] = {}  # sizes and ETags

@@ -12,7 +12,7 @@ from slackwater.dask_compat.expansion.templates import Template
 from slackwater.dask_compat.private import execute_subgraph
 
 _DEEPEST = 6  # containers around a value
-_MOST_ITEMS = 4_096  # a longer container is data
+MOST_ITEMS = 4_096  # a longer container is data
 _CONTAINERS = tuple, list, dict
 _FEW_ITEMS = 16  # not worth remembering
 
@@ -60,13 +60,13 @@ class Finder:
             level = [
                 (row, each)
                 for row, value in level
-                if type(value) in _CONTAINERS and len(value) <= _MOST_ITEMS
+                if type(value) in _CONTAINERS and len(value) <= MOST_ITEMS
                 for each in (value.values() if type(value) is dict else value)
             ]
         return found
 
     def within(self, container: Any, depth: int = 0) -> list[Any]:
-        if depth > _DEEPEST or len(container) > _MOST_ITEMS:
+        if depth > _DEEPEST or len(container) > MOST_ITEMS:
             return []
         if seen := self._seen.get((id(container), depth)):
             return seen[1]

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import os
 from collections.abc import Iterator
-from itertools import chain
 from types import FunctionType
 from typing import Any
 
@@ -56,17 +55,11 @@ def _read_by(array: Any, finder: Finder) -> Iterator[Any]:
                     yield from finder.within(args)
 
 
-def zarr_inputs(array: Any) -> Iterator[Any]:
-    """The Zarr arrays that one of Dask's arrays, or of xarray's lazy ones, is yet to read."""
-    found = _read_by(array, Finder(lambda value: is_zarr(_unwrapped(value))))
-    return filter(is_zarr, map(_unwrapped, chain([array], found)))
-
-
 def _place(array: Any) -> object:
-    return location(array) if is_zarr(array := _unwrapped(array)) else id(array)
+    return location(array) if is_zarr(array := unwrapped(array)) else id(array)
 
 
-def _unwrapped(array: Any) -> Any:
+def unwrapped(array: Any) -> Any:
     if type(array).__name__ == "DataNode":
         array = array.value
     # xarray wraps it many times. But a DataArray's `array` is a coordinate, which has itself.

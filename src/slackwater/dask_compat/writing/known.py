@@ -71,15 +71,15 @@ _RULES: dict[str, Rule] = {
 
 
 def rule_for(function: Any) -> Rule | None:
-    return _RULES.get(_name_of(function))
+    return _RULES.get(name_of(function))
 
 
 def with_drafts(function: Any) -> Any:
     """What to send in place of a function, so that the files that it writes are whole or absent."""
-    return partial(whole, function) if _name_of(function) in _OF_FILES else function
+    return partial(whole, function) if name_of(function) in _OF_FILES else function
 
 
-def _name_of(function: Any) -> str:
+def name_of(function: Any) -> str:
     """Of a function, or of a callable object's class."""
     named = function if type(function) in (FunctionType, MethodType) else type(function)
     return f"{getattr(named, '__module__', '')}.{getattr(named, '__name__', '')}"

@@ -2,12 +2,12 @@
 
 from __future__ import annotations
 
-import copy
-import os
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
+
+from slackwater.objects.settings import settings_with
 
 FSSPEC_SETTINGS = "fsspec.config"
 
@@ -17,13 +17,9 @@ def fsspec_settings(variables: dict[str, str]) -> Iterator[None]:
     """Entered before they are set, or an import would make them the process's own."""
     from fsspec import config
 
-    before = copy.deepcopy(config.conf)
-    own = {name: text for name, text in variables.items() if name.startswith("FSSPEC_")}
-    if folder := own.pop("FSSPEC_CONFIG_DIR", None):
-        config.conf.clear()
-        config.set_conf_files(folder, config.conf)
-        config.set_conf_env(config.conf, os.environ)
-    config.set_conf_env(config.conf, own)
+    before, changed = dict(config.conf), settings_with(variables)
+    config.conf.clear()
+    config.conf.update(changed)
     try:
         yield
     finally:

@@ -139,7 +139,8 @@ class Batches:
             if spec is not None:
                 made[0].result.literal = spec.literal is not None
                 self._set_up(made[0], spec)
-            if options is not None and (options.gang or options.parent):
+            if options is not None and (options.gang or options.parent or options.submitter):
+                job.submitter = options.submitter or options.parent
                 for task in made:
                     if task.options is not None:
                         self._relate(task, options)

@@ -1,11 +1,13 @@
-"""Open bugs in what a write waits for and clears, and in the version that a task reads."""
+"""What a write waits for and clears, and the version that a task reads, in the less usual cases."""
 
 import io
+import json
 import os
 import time
 from contextlib import suppress
 
 import dask
+import dask.array as da
 import dask.bag as db
 import dask.dataframe as dd
 import numpy as np
@@ -13,18 +15,17 @@ import pandas as pd
 import pyarrow.orc
 import pytest
 import xarray as xr
+import zarr
+from s3fs import S3FileSystem
 from s3fs.utils import FileExpired
 
-from slackwater import Event, get_client
+from slackwater import Event, Future, get_client
 from slackwater.client.session.state import Session
+from tests.deploy.processes import eventually
 from tests.libraries.s3 import S3
 
 ROWS = pd.DataFrame({"a": range(40)})
 KEYS = {"AWS_ACCESS_KEY_ID": "dummy", "AWS_SECRET_ACCESS_KEY": "dummy"}
-
-
-def bug(name):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
 
 
 def is_refused(write):
@@ -44,7 +45,6 @@ def out(tmp_path):
     return os.path.realpath(tmp_path / "out")
 
 
-@bug("unwanted-tasks-write-is-not-waited-for")
 def test_a_write_waits_for_one_that_a_failed_jobs_task_submitted(default, out):
     def part(_):
         Event("writing").set()
@@ -67,7 +67,24 @@ def test_a_write_waits_for_one_that_a_failed_jobs_task_submitted(default, out):
     assert left or not may_still_write
 
 
-@bug("write-in-a-once-task-waits-for-itself")
+@pytest.mark.xfail(strict=True, reason="journal/bugs/write-inside-a-task-names-no-target.md")
+def test_a_write_that_runs_inside_a_task_names_its_target(default, out):
+    def part(_):
+        open(f"{out}.began", "w").close()
+        eventually(lambda: os.path.exists(f"{out}.go"))
+        return pd.DataFrame({"a": [1]})
+
+    def export():
+        dd.from_map(part, [0], meta={"a": int}).to_parquet(out)
+
+    future = default.submit(export)
+    eventually(lambda: os.path.exists(f"{out}.began"))
+    future.release()
+    left = default.session.ask("writers_ended", {"targets": [out], "seconds": 1})
+    open(f"{out}.go", "w").close()
+    assert left
+
+
 def test_a_spared_task_does_not_wait_for_itself(default, out):
     def summary():
         client = get_client()
@@ -98,7 +115,6 @@ def test_a_spared_task_does_not_wait_for_itself(default, out):
         assert not file.read()
 
 
-@bug("wide-writes-freeze-the-scheduler")
 def test_many_files_at_the_top_of_a_bucket_are_few_targets(default, monkeypatch):
     counts, ask = [], Session.ask
 
@@ -113,7 +129,6 @@ def test_many_files_at_the_top_of_a_bucket_are_few_targets(default, monkeypatch)
     assert max(counts) <= 16
 
 
-@bug("some-writers-name-no-target")
 @pytest.mark.parametrize("kind", ["sql", "netcdf"])
 def test_these_writers_ask_about_their_targets_too(default, out, monkeypatch, kind):
     verbs, ask = [], Session.ask
@@ -136,10 +151,13 @@ READS = {
     "text": lambda out: db.read_text(f"{out}/0.csv").map(lambda a: {"a": a}).to_dataframe(),
     "orc": lambda out: dd.read_orc(f"{out}/0.orc"),
     "bag": lambda out: dd.read_parquet(f"{out}/0.parquet").to_bag().to_dataframe(columns=["a"]),
+    "array": lambda out: dd.from_dask_array(dd.read_parquet(f"{out}/0.parquet").values + 1),
+    "arrow": lambda out: dd.read_parquet(f"{out}/0.parquet", filesystem="arrow").optimize(),
+    "orc in a graph": lambda out: (dd.read_orc(f"{out}/0.orc") + 1).to_bag().to_dataframe(ROWS),
+    "csv in a graph": lambda out: dd.read_csv(f"{out}/0.csv").values.to_dask_dataframe(),
 }
 
 
-@bug("write-still-clears-its-own-input")
 @pytest.mark.parametrize("kind", READS)
 def test_a_frames_input_is_not_cleared(default, out, kind):
     os.mkdir(out)
@@ -147,7 +165,6 @@ def test_a_frames_input_is_not_cleared(default, out, kind):
     assert is_refused(lambda: READS[kind](out).to_parquet(out, overwrite=True, compute=False))
 
 
-@bug("write-still-clears-its-own-input")
 def test_nor_if_only_one_side_names_the_endpoint(default, monkeypatch):
     with S3() as s3:
         monkeypatch.setenv("AWS_ENDPOINT_URL", s3.options["endpoint_url"])
@@ -158,15 +175,29 @@ def test_nor_if_only_one_side_names_the_endpoint(default, monkeypatch):
         assert is_refused(lambda: rows.to_parquet("s3://bucket/t", **given))
 
 
-@bug("write-still-clears-its-own-input")
 @pytest.mark.filterwarnings("ignore")
-def test_nor_is_a_zarr_array_that_is_still_being_persisted(default, out):
+def test_nor_is_a_zarr_array_that_is_still_being_persisted(default, out, monkeypatch):
     xr.Dataset({"a": ("t", np.ones(4))}).chunk(t=1).to_zarr(out, consolidated=False)
-    unread = default.persist(xr.open_zarr(out, consolidated=False), workers=["not yet started"])
-    assert is_refused(lambda: unread.to_zarr(out, mode="w", consolidated=False, compute=False))
+
+    def read(_):
+        Event("may read").wait(60)
+        return zarr.open_array(out, path="a", mode="r")[:]
+
+    def let_go(futures):
+        Event("may read").set()
+        await_success(futures)
+
+    await_success = Future.await_success
+    monkeypatch.setattr(Future, "await_success", staticmethod(let_go))
+    unread = da.zeros(4, chunks=4).map_blocks(read, meta=np.ones(0)).persist()
+    lazy = xr.Dataset({"a": ("t", unread)}).to_zarr(
+        out, mode="w", consolidated=False, compute=False
+    )
+    Event("may read").set()
+    lazy.compute()
+    assert zarr.open_array(out, path="a")[:].tolist() == [1] * 4
 
 
-@bug("write-still-clears-its-own-input")
 def test_nor_is_a_table(default, out):
     url = f"sqlite:///{out}"
     ROWS.rename_axis("i").to_sql("t", url)
@@ -174,16 +205,35 @@ def test_nor_is_a_table(default, out):
     assert is_refused(lambda: rows.to_sql("t", url, if_exists="replace", compute=False))
 
 
-@bug("overwrite-clears-the-clients-store")
 def test_a_job_clears_the_store_that_it_writes_to(default, monkeypatch):
     with S3() as own, S3() as jobs:
         monkeypatch.setenv("AWS_ENDPOINT_URL", own.options["endpoint_url"])
-        own.objects["t/older.parquet"] = ROWS.to_parquet()
+        own.objects["t/older.parquet"] = jobs.objects["t/older.parquet"] = ROWS.to_parquet()
         options = without_endpoint(own) | {"skip_instance_cache": True}
         with default.job_environment(KEYS | {"AWS_ENDPOINT_URL": jobs.options["endpoint_url"]}):
             rows = dd.from_pandas(ROWS, 1)
             rows.to_parquet("s3://bucket/t", overwrite=True, storage_options=options)
+        assert ([*own.objects], [*jobs.objects]) == (["t/older.parquet"], ["t/part.0.parquet"])
+
+
+def test_a_file_system_from_outside_the_block_clears_nothing(default, monkeypatch):
+    with S3() as own, S3() as jobs:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", own.options["endpoint_url"])
+        own.objects["t/older.parquet"] = ROWS.to_parquet()
+        fs = S3FileSystem(**without_endpoint(own), skip_instance_cache=True)
+        with (
+            default.job_environment({"AWS_ENDPOINT_URL": jobs.options["endpoint_url"]}),
+            pytest.raises(ValueError, match="have its tasks write"),
+        ):
+            dd.from_pandas(ROWS, 1).to_parquet("bucket/t", overwrite=True, filesystem=fs)
         assert own.objects
+
+
+def test_a_jobs_fsspec_settings_choose_what_is_listed(default):
+    with S3() as jobs:
+        jobs.objects["t/0.parquet"] = ROWS.to_parquet()
+        with default.job_environment({"FSSPEC_S3": json.dumps(jobs.options)}):
+            assert len(dd.read_parquet("s3://bucket/t").compute()) == len(ROWS)
 
 
 def encoded(kind, count):
@@ -191,19 +241,22 @@ def encoded(kind, count):
     if kind == "orc":
         table = pyarrow.Table.from_pandas(rows)
         pyarrow.orc.write_table(table, file, stripe_size=1024, batch_size=5000)
+    elif kind == "csv":
+        rows.to_csv(file, index=False)
     else:
         rows.to_parquet(file, row_group_size=5000)
     return file.getvalue()
 
 
-@bug("other-readers-keep-a-replaced-objects-plan")
-@pytest.mark.parametrize(("kind", "more"), [("orc", {}), ("parquet", {"max_concurrency": 1})])
+@pytest.mark.parametrize("more", [{}, {"max_concurrency": 1}])
+@pytest.mark.parametrize("kind", ["orc", "parquet", "csv"])
 def test_a_replaced_object_is_read_whole_or_not_at_all(default, kind, more):
     with S3() as s3:
         s3.objects["rows"] = encoded(kind, 10_000)
         given = {"storage_options": s3.options | more}
-        given |= {"split_row_groups": True} if kind == "parquet" else {}
+        given |= {"parquet": {"split_row_groups": True}, "csv": {"blocksize": 20_000}}.get(kind, {})
         planned = getattr(dd, f"read_{kind}")("s3://bucket/rows", **given)
+        assert len(planned.compute()) == 10_000
         s3.objects["rows"] = encoded(kind, 20_000)
         with suppress(FileExpired):
             assert len(planned.compute()) == 20_000
