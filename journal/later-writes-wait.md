@@ -65,7 +65,7 @@ enters them all, and only the readers are listed. Futures hide their tasks. Refu
 Is it the store that tasks will write? Inside `job_environment` it was not. Setting the variables in
 the client would reach its other threads, and each of Dask's many readers and writers opens its file
 system in its own way. So any that is opened in the block gets the job's settings as options. A
-collection from outside the block was still planned on the client's own store.
+graph from outside the block was planned on the client's own store, so it is refused.
 
 ## What it costs
 

@@ -11,4 +11,4 @@ Status: fixed
   One from outside that tasks would take for another server clears nothing, and raises. Planning
   also failed whenever fsspec had settings for S3, which is mended too.
 - **Test:** `tests/libraries/test_unusual_writes.py::test_a_job_clears_the_store_that_it_writes_to`
-  and the two that follow it
+  and those that follow it

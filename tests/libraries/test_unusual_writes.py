@@ -10,10 +10,12 @@ import dask
 import dask.array as da
 import dask.bag as db
 import dask.dataframe as dd
+import fastavro
 import numpy as np
 import pandas as pd
 import pyarrow.orc
 import pytest
+import sqlalchemy as sa
 import xarray as xr
 import zarr
 from s3fs import S3FileSystem
@@ -203,6 +205,12 @@ def test_nor_is_a_table(default, out):
     ROWS.rename_axis("i").to_sql("t", url)
     rows = dd.read_sql_table("t", url, "i", npartitions=40)
     assert is_refused(lambda: rows.to_sql("t", url, if_exists="replace", compute=False))
+    query = sa.select(sa.column("i"), sa.column("a")).select_from(sa.text('"T"'))
+    queried = dd.read_sql_query(query, url, "i", npartitions=2)
+    assert is_refused(lambda: queried.to_sql("t", url, if_exists="replace", compute=False))
+    rows.to_sql("t", f"{url}2", if_exists="replace", compute=False)
+    queried.persist().to_sql("t", url, if_exists="replace")
+    assert len(pd.read_sql_table("t", url)) == len(ROWS)
 
 
 def test_a_job_clears_the_store_that_it_writes_to(default, monkeypatch):
@@ -223,10 +231,28 @@ def test_a_file_system_from_outside_the_block_clears_nothing(default, monkeypatc
         fs = S3FileSystem(**without_endpoint(own), skip_instance_cache=True)
         with (
             default.job_environment({"AWS_ENDPOINT_URL": jobs.options["endpoint_url"]}),
-            pytest.raises(ValueError, match="have its tasks write"),
+            pytest.raises(ValueError, match="was planned on the store at"),
         ):
             dd.from_pandas(ROWS, 1).to_parquet("bucket/t", overwrite=True, filesystem=fs)
         assert own.objects
+
+
+def test_a_graph_from_outside_the_block_is_refused(default, monkeypatch):
+    with S3() as own, S3() as jobs:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", own.options["endpoint_url"])
+        own.objects["t/0.parquet"] = ROWS[:1].to_parquet()
+        jobs.objects["t/0.parquet"] = jobs.objects["t/1.parquet"] = ROWS.to_parquet()
+        options = without_endpoint(own) | {"skip_instance_cache": True}
+        rows = dd.read_parquet("s3://bucket/t", storage_options=options)
+        text = db.read_text("s3://bucket/t/*", storage_options=options)
+        given = {"overwrite": True, "compute": False, "storage_options": options}
+        write = dd.from_pandas(ROWS, 1).to_parquet("s3://bucket/u", **given)
+        named = dd.read_parquet("s3://bucket/t", storage_options=own.options)
+        with default.job_environment({"AWS_ENDPOINT_URL": jobs.options["endpoint_url"]}):
+            for each in (rows, rows.a.sum(), text, write):
+                with pytest.raises(ValueError, match="was planned on the store at"):
+                    each.compute()
+            assert len(named.compute()) == 1
 
 
 def test_a_jobs_fsspec_settings_choose_what_is_listed(default):
@@ -234,6 +260,21 @@ def test_a_jobs_fsspec_settings_choose_what_is_listed(default):
         jobs.objects["t/0.parquet"] = ROWS.to_parquet()
         with default.job_environment({"FSSPEC_S3": json.dumps(jobs.options)}):
             assert len(dd.read_parquet("s3://bucket/t").compute()) == len(ROWS)
+
+
+def test_avro_is_not_cut_by_an_older_objects_plan(default):
+    def put(count):
+        schema = {"name": "r", "type": "record", "fields": [{"name": "a", "type": "int"}]}
+        fastavro.writer(file := io.BytesIO(), schema, [{"a": a} for a in range(count)])
+        s3.objects["rows"] = file.getvalue()
+
+    with S3() as s3:
+        put(10_000)
+        planned = db.read_avro("s3://bucket/rows", 10_000, s3.options)
+        assert len(planned.compute()) == 10_000
+        put(20_000)
+        with pytest.raises(FileExpired):
+            planned.compute()
 
 
 def encoded(kind, count):

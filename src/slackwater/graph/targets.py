@@ -8,14 +8,16 @@ from typing import Any
 
 import numpy as np
 
+from slackwater.dask_compat import job_stores
 from slackwater.dask_compat.expansion.folded import Each
 from slackwater.dask_compat.marks import Marked
 from slackwater.dask_compat.writing import hdf, sql
 from slackwater.dask_compat.writing.arguments import calls_in
 from slackwater.dask_compat.writing.arrays import is_zarr
 from slackwater.dask_compat.writing.drafts import save_array
-from slackwater.dask_compat.writing.inputs import Place, zarr_place
+from slackwater.dask_compat.writing.inputs import Inputs, Place, zarr_place
 from slackwater.dask_compat.writing.known import rule_for
+from slackwater.dask_compat.writing.servers import check_is_the_tasks_store
 from slackwater.dask_compat.writing.targets import target_of
 from slackwater.graph.topology import Topology
 from slackwater.protocol.clients import Options
@@ -26,7 +28,10 @@ MOST_TARGETS = 16  # more are named by their folders
 def targets_of(
     topology: Topology, writers: Iterable[int], choices: Sequence[Options | None], kinds: Any
 ) -> list[str]:
-    """A writer that can't start again is not among `writers`, but its options say `once`."""
+    """Raises if the graph was planned on another store than its tasks would use.
+
+    A writer that can't start again is not among `writers`, but its options say `once`.
+    """
     numbers = np.fromiter(writers, np.int64)
     if (is_once := np.array([bool(each and each.once) for each in choices])).any():
         is_once = is_once[0 if kinds is None else kinds]
@@ -40,6 +45,10 @@ def targets_of(
                     names.add(each)
                 else:
                     places[each[1]] = each[0]
+    if job_stores.variables():
+        planned = [*places.values(), *(fs for fs, _ in Inputs(topology.nodes).files)]
+        for fs in {id(each): each for each in planned}.values():
+            check_is_the_tasks_store(fs)
     while len(places) > MOST_TARGETS and (folders := _folders(places)).keys() != places.keys():
         places = folders
     return sorted(names | {target_of(fs, path) for path, fs in places.items()})

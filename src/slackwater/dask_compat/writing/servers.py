@@ -11,7 +11,7 @@ from urllib.parse import urlsplit
 
 from slackwater.dask_compat import job_stores
 from slackwater.dask_compat.relative_paths import sql_url
-from slackwater.dask_compat.writing.drafts import is_disk, protocols
+from slackwater.dask_compat.writing.drafts import beneath, is_disk, protocols
 from slackwater.objects import is_s3
 
 _AMAZON = "https://s3.amazonaws.com"  # whose buckets are the same at every endpoint
@@ -28,13 +28,13 @@ def is_one_store(one: Any, other: Any) -> bool:
 
 
 def check_is_the_tasks_store(fs: Any) -> None:
-    """The client clears a target, and tasks write it."""
-    if not (job_stores.variables() and (there := _endpoint(fs))):
+    """The client lists and clears, and tasks read and write."""
+    if not (job_stores.variables() and (there := _endpoint(fs := beneath(fs, "")[0]))):
         return
     if not _is_one_endpoint(here := Context().run(_endpoint, fs), there):  # outside any block
         raise ValueError(
-            f"this would clear its target at {here}, but the job's variables have its tasks write "
-            f"to {there}. Give the target as a URL, or name the endpoint in its file system"
+            f"this was planned on the store at {here}, but the job's variables have its tasks use "
+            f"{there}. Build it from a URL inside `job_environment`, or name its endpoint"
         )
 
 
