@@ -49,9 +49,11 @@ class Call:
 
     def hear(self, error: BaseException) -> None:
         """Notes that the user has been given this error by its future."""
-        if self.future.lease.hold.failure is not None:
+        if (failure := self.future.lease.hold.failure) is not None:
             self.is_heard = True
-            self.line.is_lost |= isinstance(error, LOSSES)
+            first = getattr(failure, "task", None)  # which may be an argument
+            is_own = first in (None, str(self.line.actor), str(self.future.key))
+            self.line.is_lost |= is_own and isinstance(error, LOSSES)
 
 
 class ActorCalls:

@@ -33,11 +33,17 @@ Use = Callable[[Any, str], None]  # given one of Arrow's S3 file systems, and a 
 
 
 def is_out_of_reach(error: BaseException) -> bool:
-    """Whether it comes of a request to which botocore got no answer."""
+    """Whether it comes of a request to which botocore got no answer, and the task has sent nothing
+    to any other port. A command to Redis, say, is seen by no hook."""
     if (errors := sys.modules.get("botocore.exceptions")) is None:
         return False
+    from urllib.parse import urlsplit
+
     kinds = errors.ConnectionError, errors.HTTPClientError
-    return any(isinstance(each, kinds) for each in exception_chain(error))
+    failed = [each for each in exception_chain(error) if isinstance(each, kinds)]
+    urls = (urlsplit(str(each.kwargs.get("endpoint_url", ""))) for each in failed)
+    ports = {0, *(each.port or (80 if each.scheme == "http" else 443) for each in urls)}
+    return bool(failed) and writes.page is not None and writes.page.sent_to in ports
 
 
 class Buckets:

@@ -103,7 +103,7 @@ class Effects:
             page.effects = page.files_left = page.has_appended = page.has_sent = 0
             ctypes.memset(page.made, 0, ctypes.sizeof(page.made))
         self.made.clear()
-        self._guarded = 0
+        self._guarded = page.sent_to = 0
         if not sets_up:
             page.changed.size = 0
         self._databases.has_marked = False

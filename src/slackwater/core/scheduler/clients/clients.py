@@ -58,7 +58,7 @@ class Clients:
         self._intake = intake
         self._questions = questions
         self._coordination = coordination
-        self._revoked_work = RevokedWork(engine, durable.shared)
+        self._revoked_work = RevokedWork(engine, durable)
         self._connections: dict[Session, _Connection] = {}
         self._in_tasks: dict[Session, Process] = {}
         self._only_locking: set[Session] = set()  # see `may_lock`
@@ -87,7 +87,9 @@ class Clients:
 
     def accepts(self, ticket: int) -> bool:
         if parent := self._parent(ticket):
-            return not (parent.is_revoked or parent.number in self._durable.keys.stored.barred)
+            is_doubted = parent.by_token and self.is_suspended(parent.principal.ticket)
+            is_barred = parent.number in self._durable.keys.stored.barred
+            return not (parent.is_revoked or is_barred or is_doubted)
         return not ticket or (ticket in self._durable.tickets and not self.is_suspended(ticket))
 
     def may_lock(self, ticket: int) -> bool:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections import Counter
 
-from slackwater.core.scheduler.durable.shared import Shared
+from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.state.records import Result, Session
 from slackwater.protocol.base import Cause, Failure
@@ -15,10 +15,10 @@ LOOK_SECONDS = 1.0
 class RevokedWork:
     """What anything else needs goes on, but only for as long as it does. Finished results stay."""
 
-    def __init__(self, engine: Engine, shared: Shared) -> None:
+    def __init__(self, engine: Engine, durable: Durable) -> None:
         self._cluster = engine.cluster
         self._lifecycle = engine.lifecycle
-        self._shared = shared
+        self._shared, self._keys = durable.shared, durable.keys
         self._looked = self._cluster.now
         self._without_actors: set[Session] = set()
 
@@ -31,6 +31,9 @@ class RevokedWork:
         for user in sorted({each.session.user for each in jobs if each.active}):
             self._stop(user)
         revoked = {each.session for each in jobs}
+        if barred := set(self._keys.stored.barred):  # whose user may have a new token by now
+            live = (each.session for each in cluster.jobs.values() if each.live)
+            revoked.update(each for each in live if each.number in barred)
         if not revoked <= self._without_actors:
             self._end_actors(revoked)
         self._without_actors = revoked

@@ -10,7 +10,7 @@ from heapq import heappop, heapreplace
 from itertools import islice
 from typing import NamedTuple
 
-from slackwater.config.limits import SCRIPT_PLACES, SLOTS
+from slackwater.config.limits import GPUS, SCRIPT_PLACES, SLOTS
 from slackwater.core.scheduler.base.tuning import RESERVED_A_SLOT, WORKERS_COMPARED
 from slackwater.core.scheduler.placement import Placements
 from slackwater.core.scheduler.placement.constraints import (
@@ -59,7 +59,13 @@ def _class_of(amount: float) -> int:
 def _taken(task: Task, name: str, worker: Worker) -> float:
     """One that has seceded keeps all but its slots, which its children may need."""
     has_left = name == SLOTS and task.key in worker.seceded
-    return 0.0 if has_left else resources_of(task).get(name, 0.0)
+    return 0.0 if has_left else _amount(task, name)
+
+
+def _amount(task: Task, name: str) -> float:
+    """A part of a GPU is on one device, so 0.6 takes all of it, and 0.4 a half."""
+    amount = resources_of(task).get(name, 0.0)
+    return 1 / math.floor(1 / amount + ROUNDING) if name == GPUS and 0 < amount < 1 else amount
 
 
 def _offer(worker: Worker) -> tuple[str, str]:
@@ -147,7 +153,8 @@ class Reservations:
         strays = filter(None, (each.task for each in worker.strays.values()))
         others = [*self._by_worker.get(worker, ()), *strays, *beside]
         return all(
-            amount + sum(_taken(other, name, worker) for other in others)
+            (_amount(task, name) if others else amount)
+            + sum(_taken(other, name, worker) for other in others)
             <= worker.resources.get(name, 0.0) * (1 + ROUNDING)
             for name, amount in resources_of(task).items()
         )

@@ -86,6 +86,7 @@ EXPORT int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
     struct sockaddr_storage copy;
     int family = size ? address.__sockaddr__->sa_family : AF_UNSPEC;
     if (family == AF_INET || family == AF_INET6) watch_connection(socket, __builtin_return_address(0));
+    if (family != AF_UNSPEC) note_peer(socket, address.__sockaddr__);
     int outcome = NEXT(connect)(socket, routed(address.__sockaddr__, size, &copy), size);
     if (outcome == 0) vet_connected(socket);
     return outcome;
