@@ -83,7 +83,7 @@ def test_a_task_s_collections_go_to_the_cluster_only_if_it_asks(client):
 
 @pytest.mark.parametrize("retries", [0, 1])
 def test_a_lock_s_waiter_gives_way_to_a_holder_that_needs_its_memory(retries):
-    """It has set an event, so it starts again only if it may. Otherwise memory is paged."""
+    """It has set an event, so it starts again only if it may."""
 
     def hold(lock, waiting):
         with lock:

@@ -1,4 +1,4 @@
-"""Open bugs of actors, of gangs, and of tasks that can't reach their bucket."""
+"""Actors, gangs, and tasks that can't reach their bucket, in unusual turns of events."""
 
 import contextlib
 import os
@@ -54,7 +54,6 @@ def charge_and_read(port, bucket_port):
     ).get_object(Bucket="bucket", Key="receipt")
 
 
-@bug("rerouted-task-repeats-what-it-sent")
 def test_a_task_that_has_sent_a_command_is_not_repeated_for_want_of_its_bucket(fleet):
     commands = []
 
@@ -77,7 +76,6 @@ def meet(folder, rank):
     return until(lambda: len(os.listdir(folder)) == 3, 10)
 
 
-@bug("gang-with-parts-of-gpus-hangs")
 def test_ranks_with_parts_of_gpus_start_together_or_not_at_all(fleet, tmp_path):
     client = fleet.start(workers=1, slots=3, cap="512MiB", flags=["--resources=GPU=2"])
     (folder := tmp_path / "ranks").mkdir()
@@ -86,7 +84,6 @@ def test_ranks_with_parts_of_gpus_start_together_or_not_at_all(fleet, tmp_path):
         assert all([each.result(120) for each in ranks])
 
 
-@bug("wide-gang-passes-max-slots")
 def test_max_slots_counts_each_slot_of_a_gang(fleet):
     fleet.start(workers=2, slots=2, cap="384MiB")
     token = re.search(r"user-\S+", fleet.command("user", "add", "ann").stdout)[0]
@@ -117,7 +114,6 @@ class Desk:
         threading.Thread(target=work, daemon=True).start()
 
 
-@bug("dropped-call-is-silent-after-a-crashed-argument")
 def test_a_dropped_call_is_heard_though_an_earlier_ones_argument_crashed(fleet):
     client = fleet.start(workers=1, cap="512MiB")
     desk = client.submit(Desk, actor=True).result(120)
@@ -138,7 +134,6 @@ def test_an_actors_thread_has_its_client_between_calls(client, tmp_path):
     assert desk.outcome == 1
 
 
-@bug("scaling-ends-an-actor-that-is-being-made")
 def test_scaling_down_spares_an_actor_that_is_being_made(tmp_path):
     def staying():
         return [each["name"] for each in client.ask("workers") if each["state"] != "retiring"]

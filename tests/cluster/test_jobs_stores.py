@@ -38,13 +38,24 @@ def test_each_job_has_its_own_store_beside_a_tied_plugin(fleet):
     assert found == SERVERS
 
 
-@pytest.mark.xfail(
-    strict=True, raises=RuntimeError, reason="journal/bugs/tied-plugin-refuses-a-second-job.md"
+@pytest.mark.parametrize(
+    "module",
+    [
+        "fsspec",
+        pytest.param(
+            "numba",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=RuntimeError,
+                reason="journal/bugs/tied-plugin-refuses-a-second-job.md",
+            ),
+        ),
+    ],
 )
-def test_a_job_that_imported_numba_leaves_a_tied_worker_to_the_next(fleet):
+def test_a_job_that_imported_a_library_leaves_a_tied_worker_to_the_next(fleet, module):
     client = tied_client(fleet)
     with client.job_environment({"STAGE": "a"}):
-        client.submit(exec, "import numba", {}).result()
+        client.submit(exec, f"import {module}", {}).result()
     with client.job_environment({"STAGE": "b"}):
         assert client.submit(os.getenv, "STAGE").result() == "b"
 

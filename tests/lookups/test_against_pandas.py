@@ -120,6 +120,7 @@ def test_a_users_own_merge_is_left_to_pandas(monkeypatch):
     monkeypatch.setattr(matching, "pairs_between", found := mock.Mock(return_value=None))
     rows = pd.DataFrame({"k": ["a", "b"]})
     merging.merge_partitions(rows, rows, on="k", how="inner", result_meta=rows.iloc[:0])
+    found.assert_called_once()
     assert len(rows.merge(rows, on="k")) == 2
     found.assert_called_once()
 

@@ -52,6 +52,8 @@ def main(argv: Sequence[str] | None = None) -> int:
         status = getattr(module, options.command)(options)
         sys.stdout.flush()
     except KeyboardInterrupt:
+        if outcome_file:  # its supervisor has stopped it, and what was half made would complain
+            os._exit(INTERRUPTED)
         return INTERRUPTED
     except (CommandError, SettingError, StartError, OSError) as error:
         if isinstance(error, BrokenPipeError) and not is_server:  # as in `slackwater status | head`

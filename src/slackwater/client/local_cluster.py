@@ -311,15 +311,15 @@ class LocalCluster:
         )
 
     def _in_use(self) -> tuple[set[str], set[str]]:
-        """The workers with actors, and those with scripts, as far as the scheduler will say."""
-        with (
-            contextlib.suppress(OSError),
-            Client(self, set_as_default=False, timeout=ASKING_SECONDS) as client,
-        ):
-            with_scripts = {each.worker for each in running_scripts(client, ASKING_SECONDS)}
-            workers = client.session.ask("workers", {}, ASKING_SECONDS)
-            return {each["name"] for each in workers if each["actors"]}, with_scripts
-        return set(), set()
+        """The workers with actors, and those with scripts. With no answer, any may have one."""
+        try:
+            with Client(self, set_as_default=False, timeout=ASKING_SECONDS) as client:
+                with_scripts = {each.worker for each in running_scripts(client, ASKING_SECONDS)}
+                workers = client.session.ask("workers", {}, ASKING_SECONDS)
+        except OSError as error:
+            text = "the scheduler does not say which workers have actors, so none was stopped"
+            raise TimeoutError(f"{text}: try again, or scale to 0") from error
+        return {each["name"] for each in workers if each["actors"]}, with_scripts
 
     def _wait_for(self, enough: Callable[[set[str]], bool], timeout: float | None) -> None:
         with Client(self, set_as_default=False) as client:

@@ -112,7 +112,7 @@ class SLURMCluster(LocalCluster):
         try:
             workers = self._review()
             if count < len(self.workers):
-                with_actors, with_scripts = self._in_use()
+                with_actors, with_scripts = self._in_use() if count else (set(), set())
                 surplus = self._jobs.surplus(count, workers, with_scripts)
                 if count:
                     spare_actors(with_actors & {name for job in surplus for name in job.workers})

@@ -17,6 +17,7 @@ from slackwater.core.scheduler.placement.constraints import (
     preferred,
     resources_of,
     tied_to,
+    width_of,
 )
 from slackwater.core.scheduler.placement.reservations import Reservations
 from slackwater.core.scheduler.tasks.lifecycle import Lifecycle
@@ -125,7 +126,8 @@ class Gangs:
 
     def _fault(self, gang: _Gang) -> str:
         now, user = self._cluster.now, gang.ranks[0].group.session.principal
-        if 0 < user.max_slots < gang.size and not gang.started:
+        slots = gang.size * width_of(gang.ranks[0])
+        if 0 < user.max_slots < slots and not gang.started:
             return f"the user {user.name!r} has a max_slots of {user.max_slots}"
         for task in gang.ranks:
             if (failure := task.failure) is not None:
