@@ -1,21 +1,14 @@
-"""An open bug: scaling down can't ask where the actors are."""
+"""Scaling down can't ask where the actors are."""
 
 import contextlib
 import os
 import signal
 import threading
 
-import pytest
-
 from slackwater import Client, LocalCluster
 from slackwater.client import local_cluster
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/scaling-ends-an-actor-while-the-scheduler-is-away.md",
-)
 def test_scaling_down_spares_an_actor_while_the_scheduler_is_paused(monkeypatch):
     doomed = []
 

@@ -1,5 +1,6 @@
 """What tasks with several slots, or with GPUs, share with others."""
 
+import contextlib
 import os
 import re
 import sys
@@ -44,13 +45,11 @@ def test_a_task_that_asks_for_a_whole_gpu_has_it_alone(client, tmp_path):
     (tmp_path / "a").unlink()
     halves["a"].result(120)
     whole = client.submit(devices_and_running, tmp_path, resources={"GPU": 1})
-    try:
-        device, running = whole.result(3)
-    except TimeoutError:  # it waits for a device, as it should
-        device, running = None, set()
-    finally:
-        for name in "bc":
-            (tmp_path / name).unlink()
+    with contextlib.suppress(TimeoutError):  # it waits for a device, as it should
+        whole.result(15)
+    for name in "bc":
+        (tmp_path / name).unlink()
+    device, running = whole.result(120)
     assert device not in {halves[name].result(120) for name in running}
 
 

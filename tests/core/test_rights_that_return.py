@@ -28,7 +28,6 @@ def test_a_limit_that_was_set_after_the_backup_holds_or_its_user_waits():
     assert desk.cluster.users.named("ann").max_slots == 2 or not desk.machine.accepts(ANN)
 
 
-@open_bug("restore-revives-a-tasks-token")
 def test_a_restore_suspends_the_tokens_of_a_users_tasks_too():
     (desk := Desk()).worker("w")
     root, ann, _ = people(desk)
@@ -41,7 +40,6 @@ def test_a_restore_suspends_the_tokens_of_a_users_tasks_too():
     assert not desk.machine.accepts(TASK_TICKET + ann.number)
 
 
-@open_bug("prompt-user-add-spares-a-revoked-actor")
 def test_her_actor_ends_though_she_gets_a_new_token_at_once():
     (desk := Desk()).worker("w")
     root, ann, _ = people(desk)
