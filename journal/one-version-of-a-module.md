@@ -23,10 +23,23 @@ only for a task that was submitted since its last look, and gives way to a new o
 A first version also gave the copy to a task that had just written the module itself, or that called
 `reload`. Those now get the file.
 
+A second version served the last copy from before the submission. That was a guess: the file may have
+changed twice, and a module that one task generates for the next came from the job before. Now a copy
+is served only if it was seen to be current after the submission too, and otherwise the task fails.
+
+| To see it | Outcome |
+|---|---|
+| Only as tasks begin | A job that waits has no task running, so any edit would fail it |
+| Have the client send its versions | Exact, but it needs a stored format, and the client may lack the disk |
+| **Also a thread of the worker's, every 0.2 s** | Chosen. It rests longer if it would take over 0.5% of a core |
+
+A `.py` file that a task has changed gets a mark in the last six digits of its time, and is run as it
+is. Unlike an extended attribute, that reaches other workers over NFS, and an edit removes it.
+
 ## Costs
 
 One number in each run, and one `stat` for each of the user's imported modules at each new
-submission. Two jobs that run different versions at once keep replacing each other's processes.
+submission, with one `utime`. An edit within 0.2 s of a submission may fail that job. Two jobs that run different versions at once keep replacing each other's processes.
 
 It does not reach [a module that set-up imported](bugs/set-ups-module-keeps-its-old-version.md), or
 [a worker that first imports one after the edit](bugs/late-worker-imports-a-later-edit.md).

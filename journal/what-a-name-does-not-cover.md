@@ -38,7 +38,7 @@ that follows it. So a wrong guess costs time.
 - **A process remembers.** With `lru_cache` on a loader, only the first task reads the model. So an
   uncovered read leaves a doubt in its process. A later task gets a new process, unless it would only
   load the same again, in which case it is not kept. Set-up's reads are remembered likewise.
-  So are the first covered ones, and a task that is sent a later version of one gets a new process.
+  Our guesses at which reads to remember failed, and [one rule](a-process-remembers.md) replaced them.
 - **A running task is shared.** It may have read its file before the second submission changed that.
   So an uncovered run that was shared is run once more, unless it had side effects.
 - **Libraries look around.** Of 42 ordinary jobs that ran, 10 were not kept or named at first. Two were

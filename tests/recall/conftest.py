@@ -1,10 +1,20 @@
 """A cluster with a store, for tests of the cache."""
 
 import os
+import time
 
 import pytest
 
 from tests.cluster.fleet import Fleet
+from tests.deploy.processes import eventually
+
+
+def await_look(fleet):
+    """The worker's at the modules' files, well after all that has been submitted."""
+    since = time.time() + 0.5  # it dates a submission late, by as long as a task takes to reach it
+    eventually(
+        lambda: any(e.stat().st_mtime > since for e in fleet.folder.rglob("seen-" + "?" * 16))
+    )
 
 
 @pytest.fixture(scope="module")

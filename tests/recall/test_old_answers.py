@@ -1,4 +1,4 @@
-"""Ways in which the cache gives an old answer, or a job runs another version of its code."""
+"""The cache gives no old answer, and a job runs one version of its code or is told."""
 
 import ctypes
 import importlib
@@ -21,6 +21,7 @@ from slackwater import WorkerPlugin, get_worker
 from slackwater.protocol.recall import HITS
 from tests.cluster.fleet import Fleet
 from tests.libraries.s3 import S3
+from tests.recall.conftest import await_look
 
 LOADER = """
 import functools, os
@@ -34,8 +35,12 @@ def nothing(): pass
 """
 
 
-def bug(name, raises=AssertionError):
-    return pytest.mark.xfail(strict=True, raises=raises, reason=f"journal/bugs/{name}.md")
+def bug(name):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
+
+
+def is_told(job):
+    return "has changed since this task was submitted" in str(job.exception())
 
 
 class Desk:
@@ -77,6 +82,9 @@ class Desk:
         """A question about it follows its submission."""
         self.client.who_has([future])
 
+    def await_look(self):
+        await_look(self.fleet)
+
 
 @pytest.fixture
 def idle(tmp_path, monkeypatch):
@@ -105,7 +113,6 @@ def rates(desk):
     return desk.module(LOADER.format(str(desk.data)))
 
 
-@bug("cache-misses-what-a-process-has-kept")
 def test_a_file_that_an_earlier_cached_task_loaded_counts(desk, rates):
     desk.cached(rates.given, str(desk.data / "0")).result()
     desk.cached(rates.rate).result()
@@ -113,7 +120,6 @@ def test_a_file_that_an_earlier_cached_task_loaded_counts(desk, rates):
     assert not desk.is_hit(rates.rate)
 
 
-@bug("cache-misses-what-a-process-has-kept")
 def test_a_listing_that_a_plain_task_left_counts(desk, rates):
     desk.cached(rates.nothing).result()
     desk.client.submit(rates.listing, 0).result()
@@ -122,7 +128,6 @@ def test_a_listing_that_a_plain_task_left_counts(desk, rates):
     assert not desk.is_hit(rates.listing, 1)
 
 
-@bug("cache-misses-what-a-process-has-kept")
 def test_the_twentieth_file_that_a_module_remembers_counts(desk, rates):
     desk.cached(rates.total, str(desk.data)).result()
     (desk.data / "19").write_text("100")
@@ -130,7 +135,6 @@ def test_the_twentieth_file_that_a_module_remembers_counts(desk, rates):
     assert total == 119 or not desk.is_hit(rates.total, str(desk.data))
 
 
-@bug("cache-misses-some-looks")
 def test_a_module_that_was_absent_counts(desk):
     rate = desk.module(
         "def rate(customer):\n"
@@ -142,7 +146,6 @@ def test_a_module_that_was_absent_counts(desk):
     assert not desk.is_hit(rate, "acme")
 
 
-@bug("cache-misses-some-looks")
 def test_a_library_that_ctypes_loads_counts(desk):
     def build(rate):
         command = "cc", "-xc", "-", "-shared", "-fPIC", "-o", desk.data / "rate.so"
@@ -157,7 +160,6 @@ def test_a_library_that_ctypes_loads_counts(desk):
     assert not desk.is_hit(rate, parts)
 
 
-@bug("cache-misses-some-looks")
 @pytest.mark.parametrize("how", ["httpx.get(URL).text", "Pool(1).apply(get)"])
 def test_a_web_page_counts_however_it_is_fetched(desk, how):
     pytest.importorskip("httpx")
@@ -179,7 +181,6 @@ def test_a_web_page_counts_however_it_is_fetched(desk, how):
     assert not is_hit
 
 
-@bug("cache-misses-some-looks")
 def test_an_archive_on_the_import_path_counts(idle):
     def deploy(rate):
         with zipfile.ZipFile(idle.modules / "rules.zip", "w") as file:
@@ -195,7 +196,6 @@ def test_an_archive_on_the_import_path_counts(idle):
     assert not idle.is_hit(module.b)
 
 
-@bug("cache-keeps-what-changed-after-its-name")
 def test_an_answer_is_not_kept_under_a_plugin_that_it_did_not_run_with(desk):
     class Rate(WorkerPlugin):
         def __init__(self, rate):
@@ -216,7 +216,6 @@ def test_an_answer_is_not_kept_under_a_plugin_that_it_did_not_run_with(desk):
     assert desk.cached(rate).result() == 1
 
 
-@bug("cache-keeps-what-changed-after-its-name")
 def test_an_answer_is_not_kept_under_the_absence_of_an_object_that_it_found(desk):
     def is_held(system, path):
         return system.exists(path)
@@ -232,7 +231,6 @@ def test_an_answer_is_not_kept_under_the_absence_of_an_object_that_it_found(desk
         assert not desk.cached(is_held, system, "bucket/in/hold").result()
 
 
-@bug("job-runs-an-earlier-jobs-copy-of-a-module")
 def test_a_task_imports_the_module_that_the_task_before_it_wrote(desk):
     def use(_):
         sys.modules.pop("old_rates", None)
@@ -247,7 +245,6 @@ def test_a_task_imports_the_module_that_the_task_before_it_wrote(desk):
         assert used.result() == rate
 
 
-@bug("job-runs-an-earlier-jobs-copy-of-a-module")
 def test_a_job_runs_no_version_that_was_gone_before_its_submission(desk):
     module = desk.module("def rate(_): return 1")
     desk.client.submit(module.rate, 0).result()
@@ -255,10 +252,20 @@ def test_a_job_runs_no_version_that_was_gone_before_its_submission(desk):
         desk.module("def rate(_): return 22")
         desk.await_arrival(job := desk.client.submit(module.rate, 1))
         desk.module("def rate(_): return 333")
-    assert job.result() != 1
+    assert is_told(job) or job.result() == 22
 
 
-@bug("one-worker-mixes-two-versions")
+def test_a_job_that_waits_runs_its_version_after_an_edit(desk):
+    module = desk.module("def rate(_): return 1")
+    desk.client.submit(module.rate, 0).result()
+    with desk.busy():
+        desk.module("def rate(_): return 22")
+        desk.await_arrival(job := desk.client.submit(module.rate, 1))
+        desk.await_look()
+        desk.module("def rate(_): return 333")
+    assert job.result() == 22
+
+
 def test_a_link_that_is_moved_does_not_reach_a_job_that_is_under_way(idle):
     for rate in "12":
         (idle.modules / rate).mkdir()
@@ -270,14 +277,32 @@ def test_a_link_that_is_moved_does_not_reach_a_job_that_is_under_way(idle):
     idle.client.submit(module.rate, 0).result()
     with idle.busy():
         idle.await_arrival(job := idle.client.submit(module.rate, 1))
+        idle.await_look()
         link.unlink()
         link.symlink_to("2")
         idle.await_arrival(later := idle.client.submit(module.rate, 2, priority=100))
     assert (job.result(), later.result()) == (1, 2)
 
 
-@bug("one-worker-mixes-two-versions")
-@pytest.mark.parametrize("how", ["client.submit(rate).result()", "__import__('old_rates_b').RATE"])
+def test_an_archive_that_is_replaced_between_jobs_gives_its_new_version(idle):
+    def deploy(rate):
+        with zipfile.ZipFile(idle.modules / "rules.zip", "w") as file:
+            file.writestr("old_rates.py", f"RATE = {rate}")
+
+    deploy(0)
+    idle.start()
+    for rate in (1, 22):
+        deploy(rate)
+        assert idle.client.submit(lambda _: __import__("old_rates").RATE, rate).result() == rate
+
+
+@pytest.mark.parametrize(
+    "how",
+    [
+        pytest.param("client.submit(rate).result()", marks=bug("tasks-own-tasks-run-a-later-edit")),
+        "__import__('old_rates_b').RATE",
+    ],
+)
 def test_an_edit_reaches_neither_a_tasks_own_tasks_nor_its_later_imports(desk, how):
     def save(rate):
         (desk.modules / "old_rates_b.py").write_text(f"RATE = {rate}")
@@ -291,12 +316,17 @@ def test_an_edit_reaches_neither_a_tasks_own_tasks_nor_its_later_imports(desk, h
     job = desk.client.submit(save(1).both, pipe)
     with pipe.open("w"):
         save(22)
-    assert job.result() == (1, 1)
+    assert is_told(job) or job.result() == (1, 1)
 
 
-@bug("annotated-to-hdf-raises", ValueError)
-def test_to_hdf_writes_under_the_annotation_repeatable(desk):
+def test_to_hdf_writes_once_and_refuses_to_be_repeatable(desk):
     pytest.importorskip("tables")
-    with dask.config.set(scheduler=desk.client.get), dask.annotate(repeatable=True):
-        dd.from_pandas(pd.DataFrame({"a": range(8)}), 2).to_hdf(f"{desk.data}/*.h5", "rows")
-    assert len(list(desk.data.glob("*.h5"))) == 2
+    frame = dd.from_pandas(pd.DataFrame({"a": range(8)}), 2)
+    write = partial(frame.to_hdf, f"{desk.data}/*.h5", "rows")
+    with dask.config.set(scheduler=desk.client.get):
+        with dask.annotate(repeatable=True), pytest.raises(Exception, match="be 'repeatable'"):
+            write()
+        assert not list(desk.data.iterdir())
+        with dask.annotate(once=True):
+            write()
+    assert [len(pd.read_hdf(each)) for each in desk.data.glob("*.h5")] == [4, 4]

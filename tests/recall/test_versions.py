@@ -9,6 +9,8 @@ import dask.dataframe as dd
 import pandas as pd
 import pytest
 
+from tests.recall.conftest import await_look
+
 SOURCE = """
 def rate(*_):
     return {}
@@ -41,13 +43,14 @@ def test_a_job_runs_the_version_that_was_there_as_it_was_submitted(connect, edit
         assert set(client.gather(client.map(module.rate, range(40), pure=False))) == {rate}
 
 
-def test_an_edit_does_not_reach_a_job_that_is_under_way(connect, edit, tmp_path):
+def test_an_edit_does_not_reach_a_job_that_is_under_way(shared_fleet, connect, edit, tmp_path):
     os.mkfifo(pipe := tmp_path / "pipe")
     client, module = connect(), edit(1)
     assert client.submit(module.rate).result() == 1
     gate = client.submit(pipe.read_text)
     earlier = client.map(module.rate, [gate] * 20, range(20))
     client.submit(int).result()  # so the scheduler has them
+    await_look(shared_fleet)
     module = edit(20)
     assert set(client.gather(client.map(module.rate, range(20)))) == {20}
     pipe.write_text("")

@@ -22,7 +22,7 @@ class Sort(IntEnum):
     FILE = 0  # or a folder's listing, with its version
     FOLDER = 1  # that it is one
     ABSENT = 2  # with the version of the nearest folder above it
-    OBJECT = 3  # by itself, and with its ETag
+    OBJECT = 3  # by itself, and with its ETag or with none if it is absent
     OBJECTS = 4  # all that are below it
 
 
@@ -32,6 +32,7 @@ class Cover(Struct, array_like=True):
     modules: dict[str, list[int]] = {}  # the digests of each of the user's own, wherever it is
     functions: int = 0  # a digest of those that it calls
     submission: int = 0
+    plugins: set[str] = set()  # the digests of their files
 
     def add(self, other: Cover) -> None:
         self.entries |= other.entries

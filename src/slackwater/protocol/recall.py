@@ -130,6 +130,7 @@ Step = Survey | Earlier | Written | Look | Taken | List | Clear
 class Surroundings(Struct):
     common: str  # a digest of the environment, the plugins, and the uploads in their order
     of_plugins: list[str]  # the strings in them that may name files or modules
+    plugins: list[str]  # the digests of their files
 
 
 class Found(Struct):

@@ -43,11 +43,6 @@ def files() -> set[str]:
     return set(map(os.fsdecode, writes.page.read.listed())) if writes.page else set()
 
 
-def has_any() -> bool:
-    """Whether it has read a file or an object."""
-    return bool(objects or (writes.page and writes.page.read.size))
-
-
 def away(function: Callable[..., Any], is_away: bool = True) -> Callable[..., Any]:
     """The same, but what it looks at is not the task's doing: see task/coverage/looks.py."""
 

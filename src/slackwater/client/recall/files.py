@@ -184,7 +184,7 @@ def _object(system: Any, path: str, info: dict[str, Any] | None) -> Stamp:
     """With no `info`, it is known to be absent."""
     digest = digest_of(None if info is None else _versions_in(info))
     url, tag = url_of(system, path), info and info.get("ETag")
-    tags = [entry(Sort.OBJECT, url, digest_of(tag))] if tag else []
+    tags = [entry(Sort.OBJECT, url, digest_of(tag))] if tag or info is None else []
     return Stamp(digest, Cover({entry(Sort.OBJECT, url), *tags}))
 
 

@@ -45,7 +45,8 @@ def _namer_for_cache(session: Session, own: object) -> Namer:
     answer = session.ask("recall", {"step": steps.Survey()})
     found, modules = msgspec.convert(answer, steps.Surroundings), Modules()
     runs, set_up = set_up_of(session, found.of_plugins, modules)
-    return Namer(modules, Files(), digest_of(found.common, modules.packages, own, runs), set_up)
+    surroundings = digest_of(found.common, modules.packages, own, runs)
+    return Namer(modules, Files(), surroundings, set_up, found.plugins)
 
 
 class Submission:

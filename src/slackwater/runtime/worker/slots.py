@@ -8,6 +8,7 @@ import logging
 import os
 import shutil
 import signal
+import threading
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -63,6 +64,7 @@ from slackwater.runtime.worker.spill.file import SpillFile
 from slackwater.runtime.worker.ties import Ties
 from slackwater.runtime.worker.transfer.packages import Packages
 from slackwater.runtime.worker.watchdog import Watchdog
+from slackwater.system.module_copies import Copies
 from slackwater.task.environment import task_environment
 
 log = logging.getLogger(__name__)
@@ -125,11 +127,15 @@ class SlotDriver:
         self._behind_punches: dict[int, asyncio.Task[None]] = {}  # by process
         self._lease, self._suspended = 0.0, _seconds_suspended()
         shutil.rmtree(self._files, ignore_errors=True)
+        self._stops_following = threading.Event()
+        follow = Copies(str(self._files)).follow
+        threading.Thread(target=follow, args=(self._stops_following.wait,), daemon=True).start()
         machine.store.disk.takes_pages = True
         self._measure()
 
     async def close(self, before_teardowns: Awaitable[object] | None) -> None:
         self._closed = True
+        self._stops_following.set()
         for card in self._machine.board.offered:  # as after an error
             self._board.withdraw(card)
         tears_down = self._machine.slots.setup.tears_down

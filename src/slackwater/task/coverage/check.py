@@ -1,20 +1,22 @@
 """Says what a task may have used beyond its cover.
 
-A task may also use what its process has kept, from set-up or from an earlier task. So each of
-those that read something uncovered leaves a *doubt*, which a new process is free of.
+A process may keep anything that it has read, and no look shows that being used. So a task counts
+as having looked at all that its process has, in set-up and in earlier tasks.
 """
 
 from __future__ import annotations
 
 import os
-from collections import Counter
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
-from itertools import chain, islice
+from contextlib import contextmanager, suppress
+from functools import cache, partial
 from typing import NamedTuple
+
+from xxhash import xxh3_128_hexdigest
 
 from slackwater.protocol.base import session_of
 from slackwater.protocol.covers import Cover, Sort, cover_in, entry
+from slackwater.protocol.plugins import PLUGIN_SUFFIX
 from slackwater.protocol.slots import Execute
 from slackwater.system import sources
 from slackwater.system.versions import digest_of, folders_above, status_of, version_of
@@ -22,29 +24,29 @@ from slackwater.task.coverage import files, looks, remote
 from slackwater.task.coverage.looks import Kind, Look
 from slackwater.task.setup import SetUp
 
-FIRST_READS = 16  # of some functions in a process, which is when they load a model or a table
-MOST_HELD = 512
-_ANY = -1  # in place of `Cover.functions`: the user's modules and the worker serve any task
-_NO_COVER = Cover()
+MOST_COMPARED = 256  # earlier looks, with each new cover. A new process costs less than more
 
 
-class _Doubt(NamedTuple):
+class _Stray(NamedTuple):
+    """A look that its own task's cover lacks, so its version is not known."""
+
     look: Look
-    cover: Cover  # of its task
-    session: int = 0
+    functions: int
+    session: int
 
 
 class Check:
     def __init__(self, setup: SetUp, scratch: str) -> None:
         self._setup, self._modules = setup, setup.code.on_disk
         self._places = files.Places(scratch)
-        self._doubts: dict[int, _Doubt] = {}  # by the functions whose libraries may have kept it
-        self._held: dict[Look, int] = {}  # covered reads that it may have kept, with their versions
-        self._reads = Counter[int]()  # among those, by `Cover.functions`
-        self._changed = 0, list[Look]()  # those that may have changed, as of a submission
+        self._stray: _Stray | None = None
+        self._earlier: dict[Look, int] = {}  # the other looks of its tasks, with their versions
+        self._compared = Cover()  # the latest that has all of those
+        self._latest_runs: dict[int, int] = {}  # by session, the key of its call of `run`
         # By a plugin's source, or the session that called `run`: each look, with its version then.
         self._of_set_up: dict[str | int, dict[Look, int]] = {}
         self.listed = looks.listed
+        self._modules.on_import = partial(looks.note, Kind.IMPORTS)
         looks.install()
         remote.install()
 
@@ -62,22 +64,16 @@ class Check:
             for look in (*made, *self._data_in(found)):
                 self._of_set_up.setdefault(owner, {})[look] = _version_of(look)
 
-    def is_unfit_for(self, order: Execute) -> bool:
-        """Not for a task like the one that left a doubt, which would only load the same again."""
-        cover = cover_in(order.payload)
-        for doubt in self._doubts_for(cover):
-            if doubt.cover.functions != cover.functions:
-                return doubt.cover.submission != cover.submission
-            return doubt.session != session_of(order.key) or self._is_covered(doubt.look, cover)
-        return bool(self._outdated(cover))
+    def note_run(self, key: int) -> None:
+        self._latest_runs[session_of(key)] = key
 
-    def note_unwatched(self, has_imported: bool) -> None:
-        """After a task with no cover, in a process that may keep what it has read."""
-        if _ANY not in self._doubts:
-            read = [*sources.objects, *self._places.opened()]
-            if read or has_imported:
-                look = Look(Kind.READS, read[0]) if read else Look(Kind.IMPORTS, "a module")
-                self._doubts[_ANY] = _Doubt(look, _NO_COVER)
+    def is_unfit_for(self, order: Execute) -> bool:
+        """Not for a task like one that has strayed, which would only load the same again."""
+        cover = cover_in(order.payload)
+        if stray := self._stray:
+            is_alike = (stray.functions, stray.session) == (cover.functions, session_of(order.key))
+            return not is_alike or self._is_covered(stray.look, cover)
+        return bool(self._lacking(cover) or self._outdated(cover))
 
     def _unlisted(self, found: list[Look]) -> list[Look]:
         """What Arrow has read on S3, and libraries on their import."""
@@ -87,51 +83,56 @@ class Check:
         objects = (Look(Kind.OBJECT, f"s3://{each}") for each in list(sources.objects))
         return [*objects, *(Look(Kind.READS, each) for each in sorted(opened))]
 
-    def uncovered(self, order: Execute, found: list[Look], may_hold: bool) -> str:
-        """As in `Done.uncovered`. The process `may_hold` things in the user's own modules."""
+    def uncovered(self, order: Execute, found: list[Look]) -> str:
+        """As in `Done.uncovered`."""
         cover, found = cover_in(order.payload), found + self._unlisted(found)
-        owners = session_of(order.key), 0, *self._setup.context.plugins
+        session, plugins = session_of(order.key), self._setup.context.plugins
+        owners = session, 0, *plugins
         of_set_up = [self._of_set_up[each] for each in owners if each in self._of_set_up]
         made = [look for each in of_set_up for look in each if look.kind == Kind.MAKES]
-        data, earlier = list(self._data_in(made + found)), list(self._doubts_for(cover))
-        if stray := next((each for each in data if not self._is_covered(each, cover)), None):
-            for keeper in (cover.functions, _ANY) if may_hold else (cover.functions,):
-                self._doubts[keeper] = _Doubt(stray, cover, session_of(order.key))
+        data = {look: _version_of(look) for look in self._data_in(made + found)}
+        if stray := next((e for e in data if not self._is_read_as_named(e, cover)), None):
+            self._stray = _Stray(stray, cover.functions, session)
             return _text_of(stray)
-        outdated = self._outdated(cover)
-        self._note_held(data, cover)
-        if earlier:
-            return f"followed one that {_text_of(earlier[0].look)}"
+        if lacking := self._stray.look if self._stray else self._lacking(cover):
+            self._stray = self._stray or _Stray(lacking, cover.functions, session)
+            return f"followed one that {_text_of(lacking)}"
+        for look, version in data.items():
+            is_untagged = look.kind == Kind.OBJECT and not _is_as_then(look, version, cover)
+            self._earlier[look] = cover.submission if is_untagged else version
         for versions in of_set_up:
             for look in (each for each in versions if each.kind != Kind.MAKES):
                 if not (_is_as_then(look, versions[look], cover) and self._is_covered(look, cover)):
                     return f"followed set-up that {_text_of(look)}"
+        paths = (self._setup.code.path_of(e) for e in plugins if e.endswith(PLUGIN_SUFFIX))
+        is_later = self._latest_runs.get(session, 0) > order.key
+        if is_later or set(map(_digest_of_plugin, paths)) != cover.plugins:
+            return "ran with other set-up than it was submitted with"
+        outdated = self._outdated(cover)
         return outdated and f"may have used another version of {outdated}"
 
-    def _doubts_for(self, cover: Cover) -> list[_Doubt]:
-        return [self._doubts[each] for each in (_ANY, cover.functions) if each in self._doubts]
+    def _lacking(self, cover: Cover) -> Look | None:
+        """An earlier task's look that it does not have in the same version."""
+        if cover != self._compared:
+            if len(self._earlier) > MOST_COMPARED:
+                return Look(Kind.TOO_MANY, "")
+            for look, version in self._earlier.items():
+                is_same = version == cover.submission or _is_as_then(look, version, cover)
+                if not (is_same and self._is_covered(look, cover)):
+                    return look
+            self._compared = cover
+        return None
 
     def _outdated(self, cover: Cover) -> str:
-        """A module or a file that this process may have in another version."""
+        """A module that this process has in another version."""
         modules = (self._modules.differing(*each) for each in cover.modules.items())
-        if self._changed[0] != cover.submission:
-            changed = (e for e, was in self._held.items() if not _is_as_then(e, was, _NO_COVER))
-            self._changed = cover.submission, list(changed)
-        given = (each for each in self._changed[1] if self._is_covered(each, cover))
-        stale = (e.place for e in given if not _is_as_then(e, self._held.get(e, 0), cover))
-        return next(filter(None, modules), "") or next(stale, "")
+        return next(filter(None, modules), "")
 
-    def _note_held(self, data: list[Look], cover: Cover) -> None:
-        tagged = (
-            e for e in data if e.kind == Kind.OBJECT and _is_as_then(e, _version_of(e), cover)
-        )
-        reads = chain((each for each in data if each.kind == Kind.READS), tagged)
-        for look in islice(reads, FIRST_READS - self._reads[cover.functions]):
-            if look not in self._held:
-                self._held[look] = _version_of(look)
-                self._reads[cover.functions] += 1
-        while len(self._held) > MOST_HELD:
-            del self._held[next(iter(self._held))]
+    def _is_read_as_named(self, look: Look, cover: Cover) -> bool:
+        """For a look of the latest task."""
+        if look.kind == Kind.OBJECT and look.place in looks.tags:
+            return _is_as_then(look, _version_of(look), cover) or remote.is_below(look.place, cover)
+        return self._is_covered(look, cover)
 
     def _data_in(self, found: Iterable[Look]) -> Iterator[Look]:
         """Leaves out what is nobody's data, and what it had made itself or went on to make."""
@@ -146,8 +147,6 @@ class Check:
                 is_data = is_data and (is_read or not self._places.is_passed(path))
                 if is_data and not _is_among(path, own if is_read else made):
                     yield look
-            elif look.kind == Kind.IMPORTS:
-                yield from [look] * self._modules.has(look.place)  # and not from an upload
             elif look.place not in own:
                 yield look
 
@@ -166,13 +165,20 @@ def _version_of(look: Look) -> int:
     """Of what the latest task has looked at."""
     if look.kind == Kind.OBJECT:
         return digest_of(looks.tags.get(look.place))
-    return version_of(status_of(look.place))
+    return 0 if look.kind == Kind.IMPORTS else version_of(status_of(look.place))
 
 
 def _is_as_then(look: Look, version: int, cover: Cover) -> bool:
     if look.kind == Kind.OBJECT:
         return entry(Sort.OBJECT, look.place, version) in cover.entries
-    return version == version_of(status_of(look.place))
+    return version == _version_of(look)
+
+
+@cache
+def _digest_of_plugin(path: str) -> str:
+    with suppress(OSError), open(path, "rb") as file:  # one that has been replaced is removed
+        return xxh3_128_hexdigest(file.read())
+    return ""
 
 
 def _is_among(path: str, own: set[str]) -> bool:
@@ -189,4 +195,5 @@ def _text_of(look: Look) -> str:
         Kind.SUBMITS: "submitted tasks, whose reads can't be seen",
         Kind.TOO_MANY: "looked at too many files to list",
         Kind.IMPORTS: "imported {}, which its fingerprint lacks",
+        Kind.MISSES: "looked for the module {}, which its fingerprint lacks",
     }.get(look.kind, "looked at {}, which its fingerprint lacks in that version").format(look.place)

@@ -2,17 +2,20 @@
 
 from __future__ import annotations
 
+import ctypes
 import os
-from collections.abc import Iterator
+import sys
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from enum import StrEnum
+from functools import wraps
 from importlib.machinery import PathFinder, SourceFileLoader
 from typing import Any, NamedTuple
 
 from slackwater.system import writes
 from slackwater.system.imports import after_import
 from slackwater.system.sources import away
-from slackwater.system.versions import is_installed
+from slackwater.system.versions import is_installed, status_of
 
 # They search the import path, or fetch a line for a warning.
 _IDLE_LOOKERS = {
@@ -32,6 +35,7 @@ class Kind(StrEnum):
     OBJECT = "O"  # reads, finds or lists what is at this URL
     MAKES_OBJECT = "P"
     IMPORTS = "I"  # one of the user's own modules, by its top-level name
+    MISSES = "N"  # finds no module of a name that it has worked out
     SUBMITS = "S"
     TOO_MANY = "T"
 
@@ -42,13 +46,14 @@ class Look(NamedTuple):
 
 
 is_on = False
-tags: dict[str, str] = {}  # the ETag of each object that has been read meanwhile, by its URL
-_noted: dict[Look, None] = {}
+tags: dict[str, str | None] = {}  # by URL, each object's ETag meanwhile, or None if it was absent
+_KINDS = frozenset(Kind)
 
 
 def note(kind: Kind, place: str) -> None:
+    """In the gate's list, which a task's forks share."""
     if is_on:
-        _noted[Look(kind, place)] = None
+        writes.gate().slackwater_note_look(os.fsencode(kind + place))
 
 
 @contextmanager
@@ -60,12 +65,9 @@ def listed() -> Iterator[list[Look]]:
 
     def execute_unless_installed(loader: Any, module: Any) -> None:
         """A library looks for its settings in many places. What it opens is in `sources`."""
-        if not (is_library := is_installed(loader.path)):
-            note(Kind.IMPORTS, loader.name.partition(".")[0])
-        away(execute, is_library)(loader, module)
+        away(execute, is_installed(loader.path))(loader, module)
 
     batches = writes.batches
-    _noted.clear()
     tags.clear()
     page.looks.size, page.is_looking, is_on = 0, 1, True
     SourceFileLoader.exec_module = execute_unless_installed  # type: ignore[assignment]
@@ -75,8 +77,7 @@ def listed() -> Iterator[list[Look]]:
         del SourceFileLoader.exec_module  # which it inherits
         page.is_looking, is_on = 0, False
         entries = map(os.fsdecode, filter(None, dict.fromkeys(page.looks.listed())))
-        found += (Look(Kind(each[0]), each[1:]) for each in entries if each[0] in "FRMH")
-        found += _noted
+        found += (Look(Kind(each[0]), each[1:]) for each in entries if each[0] in _KINDS)
         if writes.batches > batches:
             found.append(Look(Kind.SUBMITS, ""))
         if page.looks.size > len(page.looks.text):
@@ -84,11 +85,48 @@ def listed() -> Iterator[list[Look]]:
 
 
 def install() -> None:
-    find: Any = vars(PathFinder)["find_spec"].__func__
-    PathFinder.find_spec = classmethod(away(find))  # type: ignore[assignment]
+    find = away(vars(PathFinder)["find_spec"].__func__)
+
+    @wraps(find)
+    def find_and_note(finder: Any, fullname: str, *args: Any, **kwargs: Any) -> Any:
+        spec = find(finder, fullname, *args, **kwargs)
+        if is_on and spec is None and "." not in fullname and _is_worked_out(fullname):
+            note(Kind.MISSES, fullname)
+        return spec
+
+    PathFinder.find_spec = classmethod(find_and_note)  # type: ignore[assignment]
+    ctypes.CDLL.__init__ = _finding_library(ctypes.CDLL.__init__)  # type: ignore[method-assign]
+    after_import("cffi.api", _watch_cffi, needed_by="cffi")
     SourceFileLoader.get_code = away(SourceFileLoader.get_code)  # type: ignore[method-assign]
     for module in _IDLE_LOOKERS:
         after_import(module, _leave_out, needed_by=module)
+
+
+def _is_worked_out(module: str) -> bool:
+    """Whether the user's code asks for it without naming it. A name is in the fingerprint."""
+    frame = sys._getframe(2)
+    while frame.f_back and str(frame.f_globals.get("__name__")).partition(".")[0] == "importlib":
+        frame = frame.f_back
+    code = frame.f_code
+    names = (e.partition(".")[0] for e in (*code.co_names, *code.co_consts) if type(e) is str)
+    is_library = is_installed(code.co_filename) or code.co_filename.startswith("<frozen ")
+    return not is_library and module not in names
+
+
+def _finding_library(load: Callable[..., Any]) -> Callable[..., Any]:
+    """The loader opens it with no call that the gate sees."""
+
+    @wraps(load)
+    def find_and_load(owner: Any, name: Any, *args: Any, **kwargs: Any) -> Any:
+        if is_on and isinstance(name, str | bytes | os.PathLike) and "/" in os.fsdecode(name):
+            status_of(os.fsdecode(name))
+        return load(owner, name, *args, **kwargs)
+
+    return find_and_load
+
+
+def _watch_cffi(api: Any) -> None:
+    api.FFI.dlopen = _finding_library(api.FFI.dlopen)
 
 
 def _leave_out(module: Any) -> None:

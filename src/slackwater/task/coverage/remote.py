@@ -20,15 +20,20 @@ from slackwater.task.plugins.claims import set_method
 
 _MAKING = ("PutObject", "CreateMultipartUpload", "CopyObject")
 _ASKING = ("Get", "Head", "List", "Select")
+_ABSENT = ("404", "NoSuchKey")
 _CREDENTIALS = "http://169.254.", "http://metadata.google.internal/"  # of a machine in a cloud
 
 _is_listed = ContextVar("is_listed", default=False)  # what the present requests are for
 
 
 def is_covered(url: str, cover: Cover) -> bool:
+    return entry(Sort.OBJECT, url) in cover.entries or is_below(url, cover)
+
+
+def is_below(url: str, cover: Cover) -> bool:
+    """Whether it is in a folder that is covered whole."""
     above = (url[:at] for at, each in enumerate(f"{url}/") if each == "/")
-    entries = entry(Sort.OBJECT, url), *(entry(Sort.OBJECTS, each) for each in above)
-    return not cover.entries.isdisjoint(entries)
+    return not cover.entries.isdisjoint(entry(Sort.OBJECTS, each) for each in above)
 
 
 def install() -> None:
@@ -62,10 +67,20 @@ def _note_call(operation: str, request: Any) -> None:
         _note_on_s3(Kind.OBJECT, path)
 
 
-def _with_tag_noted(request: Any, answer: Any) -> Any:
-    if looks.is_on and "ETag" in answer:
-        looks.tags[f"s3://{request.get('Bucket')}/{request.get('Key')}"] = answer["ETag"]
-    return answer
+@contextmanager
+def _calling(operation: str, request: Any) -> Iterator[dict[str, Any]]:
+    """Notes the version of its object, from the answer that is put in what it gives."""
+    _note_call(operation, request)
+    url, answer = f"s3://{request.get('Bucket')}/{request.get('Key')}", dict[str, Any]()
+    try:
+        with _as_listed():
+            yield answer
+    except Exception as error:
+        if (getattr(error, "response", None) or {}).get("Error", {}).get("Code") in _ABSENT:
+            looks.tags.setdefault(url, None)
+        raise
+    if "ETag" in answer:
+        looks.tags[url] = answer["ETag"]
 
 
 def _watch_boto(module: Any) -> None:
@@ -73,10 +88,11 @@ def _watch_boto(module: Any) -> None:
 
     @wraps(call)
     def note_and_call(client: Any, operation_name: str, api_params: Any) -> Any:
-        if looks.is_on:
-            _note_call(operation_name, api_params)
-        with _as_listed():
-            return _with_tag_noted(api_params, call(client, operation_name, api_params))
+        if not looks.is_on:
+            return call(client, operation_name, api_params)
+        with _calling(operation_name, api_params) as noted:
+            noted |= (answer := call(client, operation_name, api_params))
+        return answer
 
     module.BaseClient._make_api_call = note_and_call
 
@@ -86,10 +102,11 @@ def _watch_aioboto(module: Any) -> None:
 
     @wraps(call)
     async def note_and_call(client: Any, operation_name: str, api_params: Any) -> Any:
-        if looks.is_on:
-            _note_call(operation_name, api_params)
-        with _as_listed():
-            return _with_tag_noted(api_params, await call(client, operation_name, api_params))
+        if not looks.is_on:
+            return await call(client, operation_name, api_params)
+        with _calling(operation_name, api_params) as noted:
+            noted |= (answer := await call(client, operation_name, api_params))
+        return answer
 
     module.AioBaseClient._make_api_call = note_and_call
 
@@ -178,6 +195,19 @@ def _watch_aiohttp(client: Any) -> None:
     client.ClientSession._request = note_and_send
 
 
+def _watch_httpcore(core: Any) -> None:
+    """It sends httpx's requests."""
+    make = core.Request.__init__
+
+    @wraps(make)
+    def make_and_note(request: Any, *args: Any, **kwargs: Any) -> None:
+        make(request, *args, **kwargs)
+        if looks.is_on:
+            _note_request(request.method.decode(), bytes(request.url).decode())
+
+    core.Request.__init__ = make_and_note
+
+
 _WATCHES = {
     "botocore.client": _watch_boto,
     "aiobotocore.client": _watch_aioboto,
@@ -186,4 +216,5 @@ _WATCHES = {
     "fsspec.asyn": _watch_calls,
     "http.client": _watch_http,
     "aiohttp.client": _watch_aiohttp,
+    "httpcore": _watch_httpcore,
 }

@@ -136,10 +136,8 @@ class Code:
         self.use(files, afresh=afresh)
         return sorted(hiding)
 
-    @property
-    def has_imported(self) -> bool:
-        """Whether this process has any of the user's own modules."""
-        return bool(self.on_disk.loads or (self._sources and self._imported()))
+    def path_of(self, file: str) -> str:
+        return os.path.join(self._folder, file)
 
     def has(self, module: str) -> bool:
         return module.partition(".")[0] in self._sources

@@ -1,7 +1,7 @@
 """The user's own modules that a task process imports from a disk, and not from an upload.
 
-A task runs each as it was when the task was submitted. So the worker keeps a copy of every version
-that its processes have imported, and a process that has another version gives way to a new one.
+A task runs each as it was when the task was submitted. A process that has another version gives way
+to a new one, which takes the worker's copy. If no copy is known to be from then, it fails.
 """
 
 from __future__ import annotations
@@ -9,33 +9,51 @@ from __future__ import annotations
 import os
 import sys
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from importlib.machinery import ExtensionFileLoader, SourceFileLoader
 from importlib.util import cache_from_source
 from math import inf
 from typing import Any, NamedTuple
+from zipimport import zipimporter
 
-from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
+from xxhash import xxh3_64_intdigest
 
 from slackwater.system import writes
-from slackwater.system.versions import code_in, is_installed, package_digest, status_of, version_of
+from slackwater.system.module_copies import Copies, last_change, read
+from slackwater.system.versions import (
+    code_in,
+    is_installed,
+    package_digest,
+    status_of,
+    version_of,
+)
+
+# What a task writes is for the tasks after it, on any worker. So its time gets these nanoseconds.
+_MARK, _MILLISECOND = 577_219, 10**6
+_CHANGED = (
+    "{} has changed since this task was submitted, and this worker has no copy of it from then. "
+    "Submit the job again. To edit a module while its job waits, upload it"
+)
 
 
 class _Loaded(NamedTuple):
     place: str  # of its top-level module
     digest: int
     version: int  # of its file, or 0 if it came from a copy
+    changed: int  # when its path last came to lead to that version
 
 
 class OnDisk:
     def __init__(self, folder: str) -> None:
         """`folder` has the worker's uploads."""
-        self.loads = 0
+        self.on_import: Callable[[str], object] = str  # is told each top-level name
         self._uploads = os.path.abspath(folder), os.path.realpath(folder)
-        self._copies = os.path.join(self._uploads[0], "imported")
+        self._copies = Copies(self._uploads[0])
         self._loaded: dict[str, dict[str, _Loaded]] = {}  # by top-level name, and then by path
         self._own: dict[str, _Loaded] = {}  # those that it has not inherited
         self._digests: dict[str, int] = {}  # by place
+        self._archives: dict[str, int] = {}  # the version whose contents zipimport has listed
         self._submitted = inf  # the running task, on the monotonic clock
         self._since, self._until = -inf, inf  # tasks submitted in between need no look at files
         self._watch()
@@ -50,18 +68,31 @@ class OnDisk:
         if self._since <= submitted <= self._until:
             return True
         self._since, self._until = -inf, time.monotonic()
+        current, now = [], time.time_ns()
         for path, loaded in self._own.items():
             if (status := status_of(path)) is None:
                 continue
-            earlier = self._earlier(path, status)
-            may_differ = earlier or version_of(status) != loaded.version
-            if may_differ and xxh3_64_intdigest(earlier or _read(path)) != loaded.digest:
+            is_same = version_of(status) == loaded.version
+            changed = loaded.changed if is_same else last_change(path, status)
+            if is_same:
+                current.append((path, changed))
+            earlier = self._earlier(path, status, changed)
+            may_differ = earlier or not is_same
+            is_other = may_differ and xxh3_64_intdigest(earlier or read(path)) != loaded.digest
+            is_unknown = earlier == b"" and self._may_be_mixed(path, read(path))
+            if is_other or is_unknown:
                 self._until = -inf
                 return False
+        self._copies.note_current(tuple(current), now)
         return True
 
-    def has(self, name: str) -> bool:
-        return name in self._loaded
+    def end_task(self) -> None:
+        self._submitted = inf
+        if writes.page and writes.page.changed.size:
+            for path in (each for each in writes.page.changed.listed() if each.endswith(b".py")):
+                with suppress(OSError), writes.exempt():
+                    made = (status := os.stat(path)).st_mtime_ns
+                    os.utime(path, ns=(status.st_atime_ns, made - made % _MILLISECOND + _MARK))
 
     def is_source(self, path: str) -> bool:
         return any(path in each for each in self._loaded.values())
@@ -90,58 +121,78 @@ class OnDisk:
             self._note(loader, may_be_earlier=False)
             return create(loader, spec)
 
+        def find_in_present_archive(importer: Any, *args: Any, **kwargs: Any) -> Any:
+            if not self._is_own(path := os.path.abspath(importer.archive)):
+                return find(importer, *args, **kwargs)
+            if self._archives.get(path) != (version := version_of(status_of(path))):
+                self._archives[path] = version
+                importer.invalidate_caches()
+            if spec := find(importer, *args, **kwargs):
+                self._note_archive(path, spec.name.partition(".")[0])
+            return spec
+
+        find = zipimporter.find_spec
+        zipimporter.find_spec = find_in_present_archive  # type: ignore[assignment]
         SourceFileLoader.get_code = get_its_version  # type: ignore[assignment]
         ExtensionFileLoader.create_module = note_and_create  # type: ignore[assignment]
+
+    def _is_own(self, path: str) -> bool:
+        return not (is_installed(path) or path.startswith(self._uploads))
+
+    def _note_archive(self, path: str, top: str) -> None:
+        if path not in self._loaded.get(top, ()) and (status := status_of(path)):
+            loaded = _Loaded(path, xxh3_64_intdigest(read(path)), version_of(status), 0)
+            self._loaded.setdefault(top, {})[path] = self._own[path] = loaded
+            self._until = min(self._until, time.monotonic())
+            self.on_import(top)
 
     def _note(self, loader: Any, may_be_earlier: bool) -> bytes | None:
         """Returns the source that is to run, unless that is the file's."""
         path, top = os.path.abspath(loader.path), loader.name.partition(".")[0]
-        if is_installed(path) or path.startswith(self._uploads) or not (status := status_of(path)):
+        if not (self._is_own(path) and (status := status_of(path))):
             return None
         self._until = min(self._until, time.monotonic())
-        is_own_work = (
-            writes.page and os.fsencode(os.path.realpath(path)) in writes.page.changed.listed()
-        )
-        earlier = self._earlier(path, status) if may_be_earlier and not is_own_work else None
-        source = earlier or _read(path)
-        if may_be_earlier and not earlier:
-            self._keep_copy(path, status, source)
+        self.on_import(top)
+        now, changed, source = time.time_ns(), last_change(path, status), read(path)
+        earlier = self._earlier(path, status, changed) if may_be_earlier else None
+        if earlier == b"" and self._may_be_mixed(path, source):
+            raise RuntimeError(_CHANGED.format(path))
+        if may_be_earlier:
+            self._copies.add(path, changed, source, now)
         _remove_old_bytecode(path, status)
         place = path
         for _ in range(loader.name.count(".") + os.path.basename(path).startswith("__init__.")):
             place = os.path.dirname(place)
-        loaded = _Loaded(place, xxh3_64_intdigest(source), 0 if earlier else version_of(status))
+        version = 0 if earlier else version_of(status)
+        loaded = _Loaded(place, xxh3_64_intdigest(earlier or source), version, changed)
         self._loaded.setdefault(top, {})[path] = loaded
         if loader.name in sys.modules or not path.endswith(".py"):  # so it serves later tasks
             self._own[path] = loaded
         self._digests.pop(place, None)
-        self.loads += 1
         return earlier
 
-    def _folder_for(self, path: str) -> str:
-        """It has a copy of each version, named by its time."""
-        return os.path.join(self._copies, xxh3_64_hexdigest(os.fsencode(path)))
-
-    def _keep_copy(self, path: str, status: os.stat_result, source: bytes) -> None:
-        if not os.path.exists(copy := f"{self._folder_for(path)}/{status.st_ctime_ns}"):
-            with suppress(OSError):  # the disk is full
-                os.makedirs(os.path.dirname(copy), exist_ok=True)
-                with open(draft := f"{copy}.{os.getpid()}", "wb") as file:
-                    file.write(source)
-                os.replace(draft, copy)
-
-    def _earlier(self, path: str, status: os.stat_result) -> bytes | None:
-        """If the file has changed since the task's submission: its version then, or else the first
-        that this worker has seen."""
-        if (changed := _monotonic(status.st_ctime_ns)) <= self._submitted:
-            self._since = max(self._since, changed)
+    def _earlier(self, path: str, status: os.stat_result, changed: int) -> bytes | None:
+        """None if the task is to run the file. Or else its version at the submission, if known."""
+        if (at := _monotonic(changed)) <= self._submitted:
+            self._since = max(self._since, at)
             return None
         self._until = -inf
-        with suppress(OSError, IndexError):
-            times = sorted(map(int, filter(str.isdecimal, os.listdir(self._folder_for(path)))))
-            past = [each for each in times if _monotonic(each) <= self._submitted]
-            return _read(f"{self._folder_for(path)}/{past[-1] if past else times[0]}")
-        return None
+        if _is_tasks_work(path, status):
+            return None
+        return self._copies.as_of(path, _wall_time(self._submitted))
+
+    def _may_be_mixed(self, path: str, source: bytes) -> bool:
+        """For a file that is newer than its task. The job may have begun with another version of
+        it, or this task with that of another file."""
+        if self._copies.has_other_than(path, source, _wall_time(self._submitted)):
+            return True
+        others = ((at, each) for at, each in self._own.items() if at != path)
+        return any(xxh3_64_intdigest(read(at)) != each.digest for at, each in others)
+
+
+def _is_tasks_work(path: str, status: os.stat_result) -> bool:
+    is_own = writes.page and os.fsencode(os.path.realpath(path)) in writes.page.changed.listed()
+    return bool(is_own) or status.st_mtime_ns % _MILLISECOND == _MARK
 
 
 def _is_import(loader: Any) -> bool:
@@ -154,10 +205,8 @@ def _monotonic(nanoseconds: int) -> float:
     return nanoseconds / 1e9 - time.time() + time.monotonic()
 
 
-def _read(path: str) -> bytes:
-    with suppress(OSError), open(path, "rb") as file:
-        return file.read()
-    return b""
+def _wall_time(monotonic: float) -> int:
+    return int((monotonic - time.monotonic() + time.time()) * 1e9)
 
 
 def _remove_old_bytecode(path: str, source: os.stat_result) -> None:

@@ -154,7 +154,8 @@ class Recall:
                 plugins.append((version, digest))
                 named += (each for each in strings if file.user == asker.user or each[0] == "/")
         texts += (digest for _, digest in sorted(plugins))
-        return steps.Surroundings(xxh3_128_hexdigest("\0".join(texts).encode()), sorted({*named}))
+        common = xxh3_128_hexdigest("\0".join(texts).encode())
+        return steps.Surroundings(common, sorted({*named}), [digest for _, digest in plugins])
 
 
 _NEW = None, Finding.NEW

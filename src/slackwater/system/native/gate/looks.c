@@ -27,6 +27,9 @@ const char *note_look(enum look kind, int folder, const char *path) {
     return errno = saved, path;
 }
 
+/* For what is no file. */
+EXPORT void slackwater_note_look(const char *entry) { list_path(&page->looks, entry); }
+
 void note_opening_look(int folder, const char *path, int flags) {
     if (!(flags & (O_WRONLY | O_TRUNC | O_EXCL)) && (flags & O_TMPFILE) != O_TMPFILE)
         note_look(flags & O_PATH ? FINDS : READS, folder, path);
