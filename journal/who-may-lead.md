@@ -43,12 +43,17 @@ been blind for 10 s.
 | Keep a connection open to each member | Chosen. A restore stops the members, and an election does not |
 
 The standby also sends an `Echo` at each beat, which returns behind the leader's writes. So it knows
-when it last had all, and old pings in its socket prove nothing. It takes over if one connection has
-lasted from then until now. A proxy that keeps its connections while etcd restarts would hide that,
-so the limit of 10 s stays too.
+when it last had all, and old pings in its socket prove nothing. It takes over if the connections to
+half of the members have lasted from then until now. One was tried first, but that member
+[may have missed the mark](bugs/one-member-vouches-for-etcd.md). Nor is half enough by itself: a
+restored member and one that was paused can outvote the third. So each of those members is also
+asked for the mark in its own copy.
 
-It costs four `HEAD` requests a second to each member, and one round trip at a takeover. If the
-leader is lost just as every member restarts, the standby waits for it.
+A proxy that keeps its connections while etcd restarts would hide that, so the limit of 10 s stays
+too. The members are counted from the `etcd` setting, since others may be out of reach.
+
+It costs four `HEAD` requests a second to each member, and at a takeover one round trip and one more
+for each member. If the leader is lost just as most members restart, the standby waits for it.
 
 ## Slow standbys
 

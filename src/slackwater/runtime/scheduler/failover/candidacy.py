@@ -115,11 +115,14 @@ class Candidacy:
         """An operator says that nobody went on from the folders that are in doubt now."""
         self._excused |= self._doubted
 
-    async def believes_mark(self, folder: Ancestry, tethers: Tethers) -> bool:
+    async def believes_mark(self, etcd: Etcd, folder: Ancestry, tethers: Tethers) -> bool:
         """Whether etcd can't have gone back since this one had all, so it needs no roll call."""
-        is_sound = folder.acknowledged <= (self.seen.mark or Head())
-        has_watched = self._watched_since <= self.current_at
-        return is_sound and has_watched and await tethers.has_run_since(self.current_at)
+        mark = self.seen.mark or Head()
+        if not (folder.acknowledged <= mark and self._watched_since <= self.current_at):
+            return False
+        # A member that has gone back can outvote the only other one that had the latest mark.
+        witnesses = await tethers.unbroken_since(self.current_at)
+        return bool(witnesses) and not await asyncio.to_thread(etcd.have_passed, witnesses, mark)
 
     async def obstacle(self, etcd: Etcd, folder: Ancestry, has_data: bool) -> str:
         """Answers the roll call. Says why this scheduler must wait, if it must."""

@@ -52,6 +52,11 @@ def _mark_text(head: Head) -> str:
     return _text(f"{head.epoch:016x} {head.position:016x} {head.cluster:016x}")
 
 
+def _mark_in(found: dict[str, str]) -> Head | None:
+    text = b64decode(found.get("value", "")).decode()
+    return None if text in ("", _NO_MARK) else Head(*(int(n, 16) for n in text.split()))
+
+
 def _while_vacant(leader: str, mark: str, revision: int) -> list[dict[str, Any]]:
     return [
         {"key": leader, "target": "CREATE", "create_revision": 0},
@@ -143,7 +148,14 @@ class Etcd:
 
     @property
     def members(self) -> list[Member]:
-        return [(e.host, e.port, isinstance(e, http.client.HTTPSConnection)) for e in self._members]
+        return list(map(_address, self._members))
+
+    def have_passed(self, members: list[Member], mark: Head) -> bool:
+        """Whether any of these has a later mark in its own copy, whatever the others say."""
+        own = {"key": self._mark, "serializable": True}
+        asked = (each for each in self._members if _address(each) in members)
+        found = (kv for e in asked for kv in self._request(e, "kv/range", own).get("kvs", []))
+        return any((_mark_in(each) or Head()) > mark for each in found)
 
     def look(self) -> Seen:
         return self._look(self._leader, self._mark)
@@ -163,9 +175,8 @@ class Etcd:
     def _look(self, *keys: str) -> Seen:
         ranges = [{"request_range": {"key": key}} for key in keys]
         leader, mark = map(_found, self._call("kv/txn", success=ranges)["responses"])
-        address, text = (b64decode(each.get("value", "")).decode() for each in (leader, mark))
-        head = None if text in ("", _NO_MARK) else Head(*(int(n, 16) for n in text.split()))
-        return Seen(address, head, int(mark.get("mod_revision", 0)))
+        address = b64decode(leader.get("value", "")).decode()
+        return Seen(address, _mark_in(mark), int(mark.get("mod_revision", 0)))
 
     def campaign(self, address: str, seen: Seen) -> tuple[int, int] | None:
         """If this scheduler now leads, its lease and the revision at which it began."""
@@ -285,6 +296,10 @@ class Etcd:
             member.close()
             raise ConnectionError(f"etcd at {_name(member)}: {error}") from None
         return answer
+
+
+def _address(member: _Member) -> Member:
+    return member.host, member.port, isinstance(member, http.client.HTTPSConnection)
 
 
 def _name(member: _Member) -> str:

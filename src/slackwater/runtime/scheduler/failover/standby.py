@@ -218,7 +218,7 @@ class Standby:
     async def _call_roll(self, etcd: Etcd, tethers: Tethers, step: Step) -> Step:
         candidacy = self._candidacy
         is_able = step is Step.CAMPAIGN and await self._disk_works()
-        if is_able and await candidacy.believes_mark(self._folder, tethers):
+        if is_able and await candidacy.believes_mark(etcd, self._folder, tethers):
             return step
         obstacle = await candidacy.obstacle(etcd, self._folder, self._has_data)
         if step is not Step.CAMPAIGN or (is_able and not obstacle):

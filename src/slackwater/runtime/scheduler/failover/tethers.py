@@ -1,18 +1,18 @@
-"""Shows that etcd has not been restored: that stops its members, which breaks their connections."""
+"""Shows which of etcd's members have not been restored: that would break their connections."""
 
 from __future__ import annotations
 
 import asyncio
 import contextlib
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sized
 from math import inf
 
 from slackwater.core.scheduler.leadership.succession import BEAT_SECONDS
 from slackwater.runtime.scheduler.failover.etcd import Etcd, Member
 
 BLIND_SECONDS = 10.0  # without an answer from etcd, after which nothing seen before is believed
-PROOF_SECONDS = 1.0  # for which a takeover waits for a member to answer
+PROOF_SECONDS = 1.0  # for which a takeover waits for members to answer
 _REQUEST = b"HEAD /version HTTP/1.1\r\nHost: etcd\r\n\r\n"  # any answer will do, and has no body
 
 
@@ -31,19 +31,26 @@ class Tethers:
             task.cancel()
 
     async def fasten(self) -> None:
-        """Waits a moment for a first connection."""
-        await self._until(lambda: bool(self._spans))
+        """Waits a moment for the first connections."""
+        await self._until(lambda: self._are_enough(self._spans))
 
-    async def has_run_since(self, moment: float) -> bool:
-        """Whether some member has, without a break, until now."""
+    async def unbroken_since(self, moment: float) -> list[Member]:
+        """The members that have run without a break until now, or none if they are too few."""
         now, members = time.monotonic(), self._etcd.members
 
-        def ends() -> list[float]:
-            spans = filter(None, map(self._spans.get, members))
-            return [end for start, end in spans if start <= moment]
+        def lasting(until: float) -> list[Member]:
+            spans = {each: span for each in members if (span := self._spans.get(each))}
+            found = [
+                each for each, (start, end) in spans.items() if start <= moment and until <= end
+            ]
+            return found if self._are_enough(found) else []
 
-        await self._until(lambda: max(ends(), default=now) >= now)
-        return max(ends(), default=-inf) >= now
+        await self._until(lambda: bool(lasting(now)) or not lasting(-inf))
+        return lasting(now)
+
+    def _are_enough(self, members: Sized) -> bool:
+        """Whether every majority, and so every one that has stored a mark, includes one of them."""
+        return 2 * len(members) >= len(self._etcd.members)
 
     async def _until(self, is_done: Callable[[], bool]) -> None:
         for waker in self._wakers:
