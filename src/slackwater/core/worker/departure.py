@@ -49,7 +49,9 @@ class Departure:
         self._copies, self._stalled_since = -1, 0.0
         self._parts: set[tuple[int, int, bool]] = set()  # stored since it began
         self._served = 0  # bytes
-        self._most_served = inf  # that count as progress
+        self._served_before = 0  # it began
+        self._sizes: dict[int, int] = {}  # of all that it has held since, by key
+        self._held, self._counted_to = 0, -1  # their sum, and the last copy's number then
 
     def begin(self, released: bool, is_at_risk: bool = False) -> None:
         self._is_at_risk |= is_at_risk
@@ -67,11 +69,14 @@ class Departure:
 
     def has_served(self, served: int) -> None:
         """One result may take any time to reach a peer, so its bytes count as they leave."""
-        if self.deadline < inf and served > self._served:
-            if self._most_served == inf:
-                held = sum(copy.size for copy in self._store.copies.values())
-                self._most_served = self._served + MOST_SENDINGS * held
-            if served <= self._most_served:
+        store = self._store
+        if self.deadline == inf:
+            self._served_before = served
+        elif served > self._served:
+            if self._counted_to != store.last_number:
+                self._sizes.update((copy.key, copy.size) for copy in store.copies.values())
+                self._held, self._counted_to = sum(self._sizes.values()), store.last_number
+            if served - self._served_before <= MOST_SENDINGS * self._held:
                 self._put_off()
         self._served = served
 
