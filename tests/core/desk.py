@@ -22,7 +22,7 @@ _instances = count(1, 1 << 20)  # runs are numbered on from these
 class Desk:
     """Links are named by strings. Writes reach the disk at once, unless `syncing` is False."""
 
-    def __init__(self, journal=None, now=1e9, is_restored=False, **settings):
+    def __init__(self, journal=None, now=1e9, is_restored=False, given=("",), **settings):
         self.journal, self.now, self.syncing = journal or Journal(), now, True
         self.mail, self.closed, self.writes, self.dead_literals = defaultdict(list), [], [], []
         self.to_unshelve = []
@@ -30,6 +30,7 @@ class Desk:
         settings = SchedulerSettings(**{"recovery_wait": 0.0, "saved_per_user": 0} | settings)
         self.machine = SchedulerMachine(settings, now, self.journal.load(), [], standby=True)
         self.cluster = self.machine.cluster
+        self.machine.durable.keys.give(*given)
         self.handle(
             events.Lead(self.instance, versions={"python": "3.12.1"}, is_restored=is_restored)
         )

@@ -36,6 +36,37 @@ def test_a_change_of_the_token_that_was_under_way_is_finished():
     assert desk.restored().machine.durable.keys.tokens == [NEW]
 
 
+def restored_with(desk, token, is_chosen=True):
+    desk = Desk(desk.journal, desk.now + 1, is_restored=True, given=(token, is_chosen))
+    desk.wait(1)
+    return desk
+
+
+def tokens_at_a_start(desk, token):
+    (desk := Desk(desk.journal, desk.now + 1, given=(token, True))).wait(1)
+    return desk.machine.durable.keys.tokens
+
+
+@pytest.mark.parametrize("first", [(NEW, True), (OLD, True), ("made by the scheduler", False)])
+@pytest.mark.parametrize("was_changed", [False, True])
+def test_the_present_token_ends_the_backups_at_whichever_start_it_is_given(first, was_changed):
+    desk, _ = started(token="earliest" if was_changed else OLD)
+    if was_changed:
+        operator(desk, 1, "earliest").ask("change_token", token=OLD)
+    desk.wait(1)
+    desk = restored_with(desk, *first)
+    assert tokens_at_a_start(desk, OLD) == [NEW if first[0] == NEW else OLD]
+    for token in NEW, OLD, *["earliest"] * was_changed:
+        assert tokens_at_a_start(desk, token) == [NEW]
+
+
+def test_a_token_that_the_backup_once_had_ends_no_other():
+    desk = Desk()
+    for token in OLD, NEW:
+        assert tokens_at_a_start(desk, token) == [token]
+    assert tokens_at_a_start(restored_with(desk, OLD), NEW) == [NEW]
+
+
 def test_every_cache_is_cleared():
     desk = Desk()
     desk.client(1).ask("recall", step=recall.Clear())

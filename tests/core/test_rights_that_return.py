@@ -52,9 +52,9 @@ def test_her_actor_ends_though_she_gets_a_new_token_at_once():
     assert desk.cluster.result(key).error
 
 
-@open_bug("restored-folder-forgets-the-present-token")
 def test_the_token_that_a_restore_is_given_outlasts_a_restart():
     desk, _ = started()
+    desk.wait(1)  # for its first write, before which a scheduler serves no backup
     backup = deepcopy(desk.journal)
     operator(desk, 1, OLD).ask("change_token", token=NEW)
     operator(desk, 2, NEW).ask("finish_change", force=True)

@@ -18,6 +18,8 @@ from slackwater.protocol.tokens import (
     workers_token,
 )
 
+REMEMBERED_TOKENS = 16  # that were given at earlier starts
+
 
 def _digest(token: str) -> str:
     return derived(token, b"ended")
@@ -25,7 +27,8 @@ def _digest(token: str) -> str:
 
 class Keys(Keyring):
     """Its `tokens` are the cluster's. They follow the state folder if that has ever had the one
-    that this scheduler was given, so that no restart undoes a change. Any other takes their place.
+    that this scheduler was given, so that no restart undoes a change. Any other takes their place:
+    for this start, or after a restore for good.
     """
 
     def __init__(self, given: str = "") -> None:
@@ -33,8 +36,9 @@ class Keys(Keyring):
         self.stored = StoredKeys()
         self.give(given)
 
-    def give(self, token: str) -> None:
-        self._given = token
+    def give(self, token: str, is_chosen: bool = True) -> None:
+        """One that the scheduler made for itself is not `chosen`, and ends no other."""
+        self._given, self._is_chosen = token, is_chosen
         self.apply(self.stored)
 
     def apply(self, stored: StoredKeys) -> None:
@@ -59,15 +63,31 @@ class Keys(Keyring):
         outliving = {each: [user_token(self.tokens[0], each)] for each in tickets}
         return StoredKeys(users_key, outliving=outliving)
 
+    def digests(self) -> list[str]:
+        """Of the tokens that have worked with this folder, and have not been ended."""
+        found = {*self.stored.given, *map(_digest, self.stored.tokens)}
+        return sorted(found.difference(self.stored.ended))
+
+    def with_given(self) -> StoredKeys:
+        """A token that a restored backup never had is later than those that it had, so they end."""
+        stored, digest = self.stored, _digest(self._given)
+        if self.tokens == stored.tokens or digest in stored.doubted:
+            return stored
+        if stored.doubted and self._is_chosen:
+            ended = sorted({*stored.ended, *stored.doubted})
+            return replace(stored, tokens=self.tokens, ended=ended, doubted=[])
+        others = [each for each in stored.given if each != digest]
+        return replace(stored, given=[*others, digest][-REMEMBERED_TOKENS:])
+
     def with_new(self, token: str) -> StoredKeys:
-        return replace(self.stored, tokens=[token, *self.tokens])
+        return replace(self.stored, tokens=[token, *self.tokens], doubted=[])
 
     def without_former(self, tickets: Iterable[int], sessions: Iterable[int]) -> StoredKeys:
         """The tokens that were made from the former ones outlive them, for these holders."""
-        newest, *former = self.tokens
+        newest, *former = self.stored.tokens
         before = self.stored.outliving
         made = [user_token(e, ticket) for ticket in tickets if ticket in before for e in former]
-        made += [task_token(e, number) for number in sessions for e in self.workers.tokens[1:]]
+        made += [task_token(workers_token(e), number) for number in sessions for e in former]
         outliving: dict[int, list[str]] = {}
         for token in made:
             ticket = ticket_of(token)

@@ -144,6 +144,8 @@ class StoredKeys(Struct, array_like=True):
     outliving: dict[int, list[str]] = field(default_factory=dict)  # made from those, by ticket
     kept: dict[str, list[str]] = field(default_factory=dict)  # an environment's only users
     barred: list[int] = field(default_factory=list)  # sessions, whose tasks' tokens were revoked
+    given: list[str] = field(default_factory=list)  # digests of those that stood in for `tokens`
+    doubted: list[str] = field(default_factory=list)  # digests of a restored backup's tokens
 
 
 class StoredItem(Struct, array_like=True):

@@ -29,7 +29,7 @@ from slackwater.net.certificate import make_certificate
 from slackwater.net.channel import Channel
 from slackwater.net.interfaces import direct_host, reachable_name
 from slackwater.net.links import Purpose
-from slackwater.net.tokens import new_token
+from slackwater.net.tokens import given_token, new_token
 from slackwater.observe.server import serve_dashboard
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Message, Output, Ping, Rejected
@@ -97,7 +97,7 @@ class Scheduler:
         self._leading = leading
         self._settings = settings
         self._keys = keys = machine.durable.keys
-        keys.give(token)
+        keys.give(token, is_chosen=bool(given_token()))
         self._journal = journal
         self._machine = machine
         self._stopped = stopped

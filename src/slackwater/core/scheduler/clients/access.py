@@ -23,6 +23,10 @@ RESTORED = (
     f"{OLD_FOLDER}, so users' limits and the cluster's token are as they were then. If that token "
     "has been changed since, start the scheduler again with the present one in SLACKWATER_TOKEN"
 )
+SUPERSEDED = (
+    "the token in SLACKWATER_TOKEN has taken the place of the restored backup's, which has ended. "
+    "If that is a mistake, restore the backup again"
+)
 
 
 @dataclass(slots=True, repr=False)
@@ -45,11 +49,21 @@ class Access:
         self._keys = durable.keys
         self._names = names
         self._held: dict[int, str] = {}  # each worker's newest token, by process, during a change
+        self._inherited: list[str] = []  # digests of the folder's tokens, before this start
         engine.on(Tokens, self._worker_has)
 
     def lead(self, users_key: str) -> None:
         if users_key and not self._keys.stored.users_key:
             self._commit(self._keys.first(users_key, self._durable.tickets))
+        self._inherited = self._keys.digests()
+        self._note_given()
+
+    def _note_given(self) -> None:
+        before, after = self._keys.stored, self._keys.with_given()
+        if after.tokens != before.tokens:
+            self._cluster.warnings.append(SUPERSEDED)
+        if after != before:
+            self._commit(after)
 
     def introduce(self, worker: Worker) -> None:
         if self._keys.stored.tokens:
@@ -115,9 +129,12 @@ class Access:
         return True
 
     def note_restore(self) -> None:
-        """A change that was under way may have been finished since, because of a leak."""
-        if len(self._keys.tokens) > 1:
+        """A change may have been finished since, or made, because of a leak."""
+        if len(self._keys.stored.tokens) > 1:
             self._end_former()
+        if self._inherited:
+            self._commit(replace(self._keys.stored, doubted=self._inherited))
+            self._note_given()
         self._cluster.warnings.append(RESTORED)
 
     def _end_former(self) -> None:
