@@ -5,7 +5,7 @@ import pytest
 from slackwater.core.scheduler.base import events
 from slackwater.protocol import clients
 from slackwater.protocol.base import TASK_TICKET, Rejected
-from slackwater.protocol.coordination import Acquire, Coordinate, Process, Read
+from slackwater.protocol.coordination import Acquire, Coordinate, Item, Process, Read, Set
 from tests.core.desk import Desk
 from tests.core.test_rights import ANN, made, people
 
@@ -52,3 +52,19 @@ def test_her_published_actor_ends_and_anothers_does_not():
     desk.wait(2)
     hers, his = map(desk.cluster.result, keys)
     assert "revoked" in hers.error.text and not his.error
+
+
+def test_a_prompt_new_token_spares_no_work_of_the_revoked_one():
+    (desk := Desk()).worker("w", slots=4)
+    operator, ann, _ = people(desk)
+    in_variable, fired = ann.submit(), ann.submit()
+    ann.say(Coordinate(1, Set("variable a", Item(b"", [in_variable]))))
+    desk.wait(1)
+    operator.ask("set_user", name="ann", ticket=0)
+    operator.ask("set_user", name="ann", ticket=ANN + 10)
+    ann.change(clients.Detach, [fired])
+    later = desk.client(6, ticket=ANN + 10)
+    later.say(Coordinate(1, Set("variable b", Item(b"", [new := later.submit()]))))
+    later.say(clients.Goodbye())
+    desk.wait(3)
+    assert {each.key for each in desk.cluster.tasks.values() if each.active} == {new}

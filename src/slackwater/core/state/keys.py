@@ -6,6 +6,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from slackwater.core.state.records import Session
 from slackwater.core.state.stored import StoredKeys
 from slackwater.protocol.base import TASK_TICKET
 from slackwater.protocol.tokens import (
@@ -57,6 +58,10 @@ class Keys(Keyring):
     def passes(self, ticket: int) -> list[str]:
         """What a client with this ticket proves to workers."""
         return list(self.workers.accepted(ticket))
+
+    def has_revoked(self, session: Session) -> bool:
+        """Its user may have a new token by now, which undoes nothing."""
+        return session.is_revoked or session.number in self.stored.barred
 
     def first(self, users_key: str, tickets: Iterable[int]) -> StoredKeys:
         """Up to version 0.5, users' tokens were made from the cluster's."""

@@ -86,7 +86,7 @@ class Access:
     def bar_revoked(self) -> None:
         """Before a user gets a token, which must not revive those that their tasks had."""
         stored, sessions = self._keys.stored, self._sessions()
-        barred = [n for n, each in sessions.items() if each.is_revoked or n in stored.barred]
+        barred = [n for n, each in sessions.items() if self._keys.has_revoked(each)]
         if barred != stored.barred:
             self._commit(replace(stored, barred=barred))
 

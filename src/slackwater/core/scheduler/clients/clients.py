@@ -88,8 +88,7 @@ class Clients:
     def accepts(self, ticket: int) -> bool:
         if parent := self._parent(ticket):
             is_doubted = parent.by_token and self.is_suspended(parent.principal.ticket)
-            is_barred = parent.number in self._durable.keys.stored.barred
-            return not (parent.is_revoked or is_barred or is_doubted)
+            return not (self._durable.keys.has_revoked(parent) or is_doubted)
         return not ticket or (ticket in self._durable.tickets and not self.is_suspended(ticket))
 
     def may_lock(self, ticket: int) -> bool:
@@ -229,7 +228,7 @@ class Clients:
         """A task's client lasts while its parent or its parent's tasks do, or it holds a lock.
         But none keeps its rights past its user's token."""
         sessions = (e for e in self._cluster.sessions.values() if e not in self._only_locking)
-        return [each for each in sessions if each.is_revoked] or [
+        return [each for each in sessions if self._durable.keys.has_revoked(each)] or [
             session
             for session, each in self._connections.items()
             if not self._may_stay(session, each)

@@ -154,7 +154,7 @@ class Intake:
                     for result in self._cluster.results(change.futures):
                         if result is not container:
                             self._holds.commit(container, Fact.CONTAINS, result.key)
-            case link.Detach() if not session.is_revoked:
+            case link.Detach() if not self._durable.keys.has_revoked(session):
                 for result in self._cluster.results(change.keys):
                     if not (result.ready or result.error or result.key in self._holds.detached):
                         self._holds.commit(result, Fact.DETACHED, 1)

@@ -27,13 +27,10 @@ class RevokedWork:
         if cluster.recovering or cluster.now < self._looked + LOOK_SECONDS:
             return
         self._looked = cluster.now
-        jobs = [each for each in cluster.jobs.values() if each.live and each.session.is_revoked]
+        jobs = [e for e in cluster.jobs.values() if e.live and self._keys.has_revoked(e.session)]
         for user in sorted({each.session.user for each in jobs if each.active}):
             self._stop(user)
         revoked = {each.session for each in jobs}
-        if barred := set(self._keys.stored.barred):  # whose user may have a new token by now
-            live = (each.session for each in cluster.jobs.values() if each.live)
-            revoked.update(each for each in live if each.number in barred)
         if not revoked <= self._without_actors:
             self._end_actors(revoked)
         self._without_actors = revoked
@@ -53,7 +50,7 @@ class RevokedWork:
         holds = Counter(key for item in items if item.user == user for key in item.keys)
         for result in self._cluster.results(list(holds)):
             task, session = result.task, result.group.session
-            is_theirs = session.user == user and session.is_revoked
+            is_theirs = session.user == user and self._keys.has_revoked(session)
             is_unfinished = task.active and not task.made
             if is_theirs and is_unfinished and all(r.refs == holds[r.key] for r in task.results):
                 self._cancel(result)

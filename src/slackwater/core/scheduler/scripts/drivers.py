@@ -125,7 +125,7 @@ class Drivers:
     def _watch(self, script: StoredScript, task: Task) -> None:
         """A lost `once` task fails when it is next to be sent, but there may be no place for it."""
         engine, worker = self._engine, self._cluster.workers.get(script.worker)
-        if task.group.session.is_revoked:
+        if self._durable.keys.has_revoked(task.group.session):
             revoked = Failure(Cause.CANCELLED, f"{script.user}'s token was revoked")
             engine.lifecycle.cancel(task.result, revoked)
         elif task.state == RESERVING and not self._may_be_going(task.key):
