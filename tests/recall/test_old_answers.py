@@ -3,6 +3,7 @@
 import ctypes
 import importlib
 import os
+import shutil
 import subprocess
 import sys
 import threading
@@ -242,6 +243,25 @@ def test_a_task_imports_the_module_that_the_task_before_it_wrote(desk):
             path = desk.modules / "old_rates.py"
             written = desk.client.submit(Path.write_text, path, f"RATE = {rate}")
             desk.await_arrival(used := desk.client.submit(use, written))
+        assert used.result() == rate
+
+
+def test_a_task_imports_the_package_that_the_task_before_it_moved_in(desk):
+    def deploy(package, rate):
+        (draft := package.with_name("draft")).mkdir()
+        (draft / "__init__.py").write_text(f"RATE = {rate}")
+        shutil.rmtree(package, ignore_errors=True)
+        draft.rename(package)
+
+    def use(_):
+        sys.modules.pop("old_rates", None)
+        importlib.invalidate_caches()
+        return importlib.import_module("old_rates").RATE
+
+    for rate in (1, 22):
+        with desk.busy(f"pipe-{rate}"):
+            moved = desk.client.submit(deploy, desk.modules / "old_rates", rate)
+            desk.await_arrival(used := desk.client.submit(use, moved))
         assert used.result() == rate
 
 

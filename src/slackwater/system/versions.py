@@ -46,13 +46,18 @@ def is_installed(path: str) -> bool:
     return is_package or (path + os.sep).startswith(_LIBRARIES)
 
 
-def code_in(place: str) -> Iterator[tuple[str, bytes]]:
-    """The paths and contents of a module's file, or of all that a package could import."""
+def code_paths(place: str) -> list[str]:
+    """A module's file, or all that a package could import."""
     paths = [] if os.path.isdir(place) else [place]
     for folder, folders, files in os.walk(place):
         folders[:] = (each for each in folders if each.isidentifier() and each != "__pycache__")
         paths += (os.path.join(folder, each) for each in files if each.endswith(CODE))
-    for path in paths:
+    return paths
+
+
+def code_in(place: str) -> Iterator[tuple[str, bytes]]:
+    """Those paths, with their contents."""
+    for path in code_paths(place):
         with suppress(OSError), open(path, "rb") as file:
             yield path, file.read()
 

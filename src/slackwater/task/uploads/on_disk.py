@@ -23,6 +23,8 @@ from slackwater.system import writes
 from slackwater.system.module_copies import Copies, last_change, read
 from slackwater.system.versions import (
     code_in,
+    code_paths,
+    folders_above,
     is_installed,
     package_digest,
     status_of,
@@ -31,6 +33,7 @@ from slackwater.system.versions import (
 
 # What a task writes is for the tasks after it, on any worker. So its time gets these nanoseconds.
 _MARK, _MILLISECOND = 577_219, 10**6
+_TICK = 0.01  # seconds by which a file's time may lag
 _CHANGED = (
     "{} has changed since this task was submitted, and this worker has no copy of it from then. "
     "Submit the job again. To edit a module while its job waits, upload it"
@@ -86,12 +89,19 @@ class OnDisk:
         self._copies.note_current(tuple(current), now)
         return True
 
-    def end_task(self) -> None:
+    def end_task(self, is_set_up: bool) -> None:
+        """What `run` writes is an edit like any other."""
+        if writes.page and writes.page.changed.size and not is_set_up:
+            for place in map(os.fsdecode, writes.page.changed.listed()):
+                if place.endswith(".py") or os.path.isdir(place):  # which it has moved there
+                    self._mark(place)
         self._submitted = inf
-        if writes.page and writes.page.changed.size:
-            for path in (each for each in writes.page.changed.listed() if each.endswith(b".py")):
-                with suppress(OSError), writes.exempt():
-                    made = (status := os.stat(path)).st_mtime_ns
+
+    def _mark(self, place: str) -> None:
+        for path in (each for each in code_paths(place) if each.endswith(".py")):
+            with suppress(OSError), writes.exempt():
+                made = (status := os.stat(path)).st_mtime_ns
+                if path == place or _monotonic(status.st_ctime_ns) > self._submitted - _TICK:
                     os.utime(path, ns=(status.st_atime_ns, made - made % _MILLISECOND + _MARK))
 
     def is_source(self, path: str) -> bool:
@@ -191,8 +201,9 @@ class OnDisk:
 
 
 def _is_tasks_work(path: str, status: os.stat_result) -> bool:
-    is_own = writes.page and os.fsencode(os.path.realpath(path)) in writes.page.changed.listed()
-    return bool(is_own) or status.st_mtime_ns % _MILLISECOND == _MARK
+    changed = map(os.fsdecode, writes.page.changed.listed() if writes.page else ())
+    places = {each for at in (path, os.path.realpath(path)) for each in (at, *folders_above(at))}
+    return status.st_mtime_ns % _MILLISECOND == _MARK or not places.isdisjoint(changed)
 
 
 def _is_import(loader: Any) -> bool:
