@@ -29,7 +29,7 @@ import pandas as pd
 import pyarrow as pa
 import pytest
 
-from slackwater import Event, WorkerPlugin, get_worker, worker_client
+from slackwater import WorkerPlugin, get_worker, worker_client
 from slackwater.protocol.recall import HITS, UNCOVERED
 from tests.deploy.processes import eventually
 from tests.libraries.s3 import S3
@@ -361,27 +361,6 @@ def test_what_a_module_has_kept_for_a_sibling_is_not_cached(connect, tmp_path, m
             answers = client.gather(client.map(with_first, [*map(str, paths)]))
         assert HITS not in client.report()["cache"]
         assert answers[0] == text * 2
-
-
-def test_an_answer_is_not_kept_under_a_call_of_run_that_was_followed_by_another(connect, tmp_path):
-    def use(rate, dask_worker):
-        dask_worker.rate = rate
-
-    def job(client):
-        with dask.annotate(cache=True):
-            gate = dask.delayed(wait)(str(tmp_path))
-            return client.compute(dask.delayed(lambda _: get_worker().rate)(gate))
-
-    def wait(_):
-        Event("rates").wait()
-
-    (first := connect()).run(use, 1)
-    held = job(first)
-    first.run(use, 2)
-    Event("rates", first).set()
-    held.result()
-    (later := connect()).run(use, 1)
-    assert job(later).result() == 1
 
 
 @pytest.mark.parametrize("is_on_s3", [False, True])

@@ -217,6 +217,40 @@ def test_an_answer_is_not_kept_under_a_plugin_that_it_did_not_run_with(desk):
     assert desk.cached(rate).result() == 1
 
 
+def test_an_answer_is_not_kept_under_a_call_of_run_that_another_followed(desk):
+    def use(rate, dask_worker):
+        dask_worker.rate = rate
+
+    def rate():
+        return get_worker().rate
+
+    with desk.client as earlier:
+        earlier.run(use, 1)
+        with desk.busy():
+            desk.await_arrival(first := desk.cached(rate))
+            earlier.run(use, 2)
+        assert first.result() == 2
+        desk.client = desk.fleet.client()
+        desk.client.run(use, 1)
+        assert desk.cached(rate).result() == 1
+
+
+@bug("cache-keeps-an-object-that-came-and-went")
+def test_an_answer_is_not_kept_under_a_folder_that_lacks_an_object_that_it_found(desk):
+    def count(system, folder):
+        return len(system.ls(folder, refresh=True))
+
+    with S3() as s3:
+        system = pytest.importorskip("s3fs").S3FileSystem(**s3.options)
+        system.pipe("bucket/in/day", b"1")
+        with desk.busy():
+            desk.await_arrival(first := desk.cached(count, system, "bucket/in"))
+            system.pipe("bucket/in/hold", b"1")
+        first.result()
+        system.rm("bucket/in/hold")
+        assert desk.cached(count, system, "bucket/in").result() == 1
+
+
 def test_an_answer_is_not_kept_under_the_absence_of_an_object_that_it_found(desk):
     def is_held(system, path):
         return system.exists(path)
