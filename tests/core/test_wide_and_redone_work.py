@@ -115,3 +115,10 @@ def test_a_task_that_is_wider_than_its_users_most_is_refused():
     wide = rig.submit(resources={"slots": 4})
     rig.pass_time(1)
     assert wide.error.cause is Cause.REFUSED and "max_slots of 2" in wide.error.text
+
+
+def test_unequal_parts_of_one_gpu_run_together():
+    rig = Rig()
+    rig.join("a", GPU=1)
+    parts = [rig.submit(resources={"GPU": each}) for each in (0.75, 0.25)]
+    assert [state(each) for each in parts] == ["running"] * 2

@@ -63,9 +63,10 @@ def _taken(task: Task, name: str, worker: Worker) -> float:
 
 
 def _amount(task: Task, name: str) -> float:
-    """A part of a GPU is on one device, so 0.6 takes all of it, and 0.4 a half."""
+    """A rank can't wait for a device as other tasks do, so 0.6 takes all of one, and 0.4 half."""
     amount = resources_of(task).get(name, 0.0)
-    return 1 / math.floor(1 / amount + ROUNDING) if name == GPUS and 0 < amount < 1 else amount
+    is_part = name == GPUS and 0 < amount < 1 and task.in_gang
+    return 1 / math.floor(1 / amount + ROUNDING) if is_part else amount
 
 
 def _offer(worker: Worker) -> tuple[str, str]:
