@@ -21,9 +21,10 @@ import zarr
 from s3fs import S3FileSystem
 from s3fs.utils import FileExpired
 
-from slackwater import Event, Future, get_client
+from slackwater import Event, Future, fire_and_forget, get_client, worker_client
 from slackwater.client.session.state import Session
 from tests.deploy.processes import eventually
+from tests.libraries.databases import postgres
 from tests.libraries.s3 import S3
 
 ROWS = pd.DataFrame({"a": range(40)})
@@ -301,3 +302,41 @@ def test_a_replaced_object_is_read_whole_or_not_at_all(default, kind, more):
         s3.objects["rows"] = encoded(kind, 20_000)
         with suppress(FileExpired):
             assert len(planned.compute()) == 20_000
+
+
+def test_a_fired_task_writes_though_its_submitter_is_no_longer_wanted(default, out):
+    def export():
+        eventually(lambda: os.path.exists(f"{out}.go"))
+        try:
+            get_client()
+            dd.from_pandas(ROWS, 1).to_parquet(out)
+        finally:
+            open(f"{out}.ended", "w").close()
+
+    def launch():
+        fire_and_forget(get_client().submit(export))
+        with worker_client():
+            open(f"{out}.fired", "w").close()
+            eventually(lambda: os.path.exists(f"{out}.ended"))
+
+    parent = default.submit(launch)
+    eventually(lambda: os.path.exists(f"{out}.fired"))
+    parent.release()
+    default.submit(abs, -1, pure=False).result(60)  # so the scheduler has heard of that
+    open(f"{out}.go", "w").close()
+    eventually(lambda: os.path.exists(f"{out}.ended"))
+    assert len(pd.read_parquet(out)) == len(ROWS)
+
+
+def test_a_table_may_replace_its_namesake_in_another_schema(default):
+    def copy(source, target):
+        rows = dd.read_sql_table("t", url, "i", schema=source, npartitions=1)
+        rows.to_sql("t", url, schema=target, if_exists="replace")
+
+    with postgres() as uri:
+        with sa.create_engine(url := uri.format("owner")).begin() as connection:
+            connection.execute(sa.text("create schema staging"))
+        ROWS.rename_axis("i").to_sql("t", url, schema="staging")
+        copy("staging", None), copy(None, "staging")
+        assert is_refused(lambda: copy("public", None))
+        assert len(pd.read_sql_table("t", url)) == len(ROWS)

@@ -136,7 +136,7 @@ def before_table(frame: Any, uri: str, schema: str | None, table: str) -> None:
     """Before `to_sql` replaces it."""
     inputs = Inputs([frame.expr])
     for query, its_uri in inputs.queries:
-        if reads_table(query, schema, table) and is_one_database(uri, its_uri):
+        if is_one_database(uri, its_uri) and reads_table(query, its_uri, uri, schema, table):
             raise ValueError(
                 f"Cannot replace a table that you are reading from in the same task graph: that "
                 f"would empty {table!r} before it is read. Write to another table"

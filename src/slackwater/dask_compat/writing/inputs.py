@@ -152,18 +152,28 @@ def _place_of_fragment(wrapper: Any) -> Place:
     return ArrowFSWrapper(wrapper.fragment.filesystem), wrapper.fragment.path
 
 
-def reads_table(query: Any, schema: str | None, table: str) -> bool:
-    """SQL that is given as text may read any table that it has as a word."""
+def reads_table(query: Any, its_uri: str, uri: str, schema: str | None, table: str) -> bool:
+    """Both URIs name one database. SQL as text may read any table that it has as a word."""
     import sqlalchemy as sa
 
     word = re.compile(rf"(?<!\w){re.escape(table)}(?!\w)", re.IGNORECASE)
     for each in sa.sql.visitors.iterate(query):
         if isinstance(each, sa.TableClause) and each.name.lower() == table.lower():
-            if None in (schema, each.schema) or schema == each.schema:
+            both = schema or _schema_of(uri, table), each.schema or _schema_of(its_uri, each.name)
+            if None in both or both[0] == both[1]:
                 return True
         elif isinstance(each, sa.TextClause) and word.search(each.text):
             return True
     return False
+
+
+def _schema_of(uri: str, table: str) -> str | None:
+    """The one that a bare name stands for, or None if that is a later one on the search path."""
+    import sqlalchemy as sa
+
+    with sa.create_engine(uri, poolclass=sa.NullPool).connect() as connection:
+        default = (tables := sa.inspect(connection)).default_schema_name
+        return default if tables.has_table(table, default) or not tables.has_table(table) else None
 
 
 def zarr_place(store: Any, inner: str | None = None, options: Any = None) -> Place | None:

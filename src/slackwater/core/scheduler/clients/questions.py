@@ -219,7 +219,7 @@ class Questions:
             case q.Processing():
                 return self._survey(asker, question, reports.processing)
             case q.WritersEnded():
-                return writers_ended(self._engine, asker, question)
+                return writers_ended(self._engine, asker, question, self._durable.holds.detached)
             case q.Probe(workers=names):
                 probed = cluster.workers.values() if names is None else self._named(names)
                 return self._engine.probes.ask(question, list(probed), asker)

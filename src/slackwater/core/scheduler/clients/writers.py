@@ -6,7 +6,7 @@ connected only once it has been heard since the question, as its machine may jus
 
 from __future__ import annotations
 
-from collections.abc import Callable, Generator, Iterator, Sequence
+from collections.abc import Callable, Container, Generator, Iterator, Sequence
 from itertools import accumulate
 
 from slackwater.core.replicas.orders import OrderFailed
@@ -21,12 +21,12 @@ LOOK_SECONDS_A_RECORD = 1e-5  # between looks at the jobs and runs: about 50 tim
 
 
 def writers_ended(
-    engine: Engine, asker: Session, question: WritersEnded
+    engine: Engine, asker: Session, question: WritersEnded, fired: Container[int]
 ) -> Generator[None, None, list[str]]:
     cluster, asked_at = engine.cluster, engine.cluster.now
     own = {asker.number, *_lineage(cluster, session_of(question.parent))}
     overlaps = _overlaps(question.targets)
-    while left := [*dict.fromkeys(_left(engine, overlaps, question.parent, own, asked_at))]:
+    while left := [*dict.fromkeys(_left(engine, overlaps, question.parent, own, asked_at, fired))]:
         if cluster.now >= asked_at + question.seconds:
             break
         records = len(cluster.jobs) + sum(len(each.runs) for each in cluster.workers.values())
@@ -38,12 +38,17 @@ def writers_ended(
 
 
 def _left(
-    engine: Engine, overlaps: Callable[[Job], bool], asking: int, own: set[int], asked_at: float
+    engine: Engine,
+    overlaps: Callable[[Job], bool],
+    asking: int,
+    own: set[int],
+    asked_at: float,
+    fired: Container[int],
 ) -> Iterator[str]:
     cluster, states = engine.cluster, engine.states
     jobs = [job for job in cluster.jobs.values() if job.active and overlaps(job)]
     unwanted = _unwanted_runs(engine, asking != 0 or bool(jobs))
-    line = _submitters(cluster, asking)
+    line = _submitters(cluster, asking, fired)
     if mine := [unwanted.pop(key)[1] for key in line if key in unwanted]:
         _check_turn(cluster, overlaps, line, mine)
     if engine.leases.are_any_inherited:
@@ -59,7 +64,7 @@ def _left(
         clients = [each for each in _clients_of(cluster, job) if each.number not in own]
         if not all(each.connected and each.heard_at > asked_at for each in clients):
             yield f"job {job.id}, whose client is away: `slackwater cancel {job.id}` ends it"
-        elif not unwanted.keys().isdisjoint(_submitters(cluster, job.submitter)):
+        elif not unwanted.keys().isdisjoint(_submitters(cluster, job.submitter, fired)):
             yield f"job {job.id}, which a task began that is no longer wanted"
         elif engine.lifecycle.letting_go or states.called_off:
             yield f"the tasks of job {job.id} that are not needed to be released"
@@ -110,13 +115,13 @@ def _with_folders(path: str) -> Iterator[str]:
     return accumulate(path.split("/"), "{}/{}".format)
 
 
-def _submitters(cluster: Cluster, key: int) -> list[int]:
-    """That task, the one that submitted it, and so on."""
+def _submitters(cluster: Cluster, key: int, fired: Container[int]) -> list[int]:
+    """That task, the one that submitted it, and so on. One that was `fired` needs no other."""
     found = list[int]()
     while key and key not in found:
         found.append(key)
         options = task.options if (task := cluster.tasks.get(key)) else None
-        key = options.submitter or options.parent if options else 0
+        key = options.submitter or options.parent if options and key not in fired else 0
     return found
 
 
