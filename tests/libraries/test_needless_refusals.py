@@ -10,7 +10,6 @@ from tests.libraries.s3 import S3
 ROWS = pd.DataFrame({"a": range(40)})
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/jobs-credentials-file-is-not-found.md")
 def test_a_jobs_profile_is_in_its_own_credentials_file(default, tmp_path):
     (file := tmp_path / "keys").write_text("[etl]\naws_access_key_id=a\naws_secret_access_key=b\n")
     variables = {"AWS_SHARED_CREDENTIALS_FILE": str(file), "AWS_PROFILE": "etl"}

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import os
 from collections.abc import Mapping
+from configparser import RawConfigParser
 from typing import Any
 
 from slackwater.dask_compat import divisions
@@ -60,6 +61,17 @@ def _as_options(own: dict[str, str], options: dict[str, Any]) -> dict[str, Any]:
     if named.isdisjoint(_IDENTITIES):
         if _KEYS["key"] in own:
             found |= {option: own[name] for option, name in _KEYS.items() if name in own}
+        elif file := own.get("AWS_SHARED_CREDENTIALS_FILE"):
+            found |= _keys_in(file, own.get("AWS_PROFILE", "default"))
         elif "AWS_PROFILE" in own:
             found["profile"] = own["AWS_PROFILE"]
     return found
+
+
+def _keys_in(file: str, profile: str) -> dict[str, str]:
+    """None if only the workers have that file. This process then lists with its own."""
+    (profiles := RawConfigParser()).read(os.path.expanduser(file))
+    section = dict(profiles[profile]) if profile in profiles else {}
+    return {
+        option: section[name.lower()] for option, name in _KEYS.items() if name.lower() in section
+    }
