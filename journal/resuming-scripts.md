@@ -18,7 +18,7 @@ A later run has one of three outcomes.
 |---|---|
 | It resumes, and ends as a run that was never lost | It does what the earlier run did. Tasks match by calls, arguments, inputs and the script's own set-up. Files' versions, modules and others' uploads don't count |
 | It starts over, and takes nothing | The script itself changes something that its tasks have changed, in any run. Or it does something new while a side effect of the earlier run is unclaimed |
-| It fails | It would start over, but a `once` task may have begun. Or a task has added rows or sent a request, and the cause is no plain clearing: something new, an append, a queue, an `INSERT`, or a program that can't be watched |
+| It fails | It would start over, but a `once` task may have begun. Or a task has added to something that the script does not clear. Requests, programs and queues can't be cleared |
 
 "Something new" is a task that the earlier run did not have, or a file that the script has written
 with other bytes. With no side effect unclaimed, that only ends the resuming. The tasks that were
@@ -29,6 +29,11 @@ each change of the script's or of its programs'. If the change reaches them, `fi
 on the scheduler's disk before it goes ahead. While tasks are running, the change's own digest is
 stored instead, and is judged between runs. A run that is still resuming is killed before the change,
 and the next begins without using up a restart.
+
+Each task also lists what it adds to: a file that it appends to, or reads and rewrites, and a table.
+Each run lists what it clears, before each submission, since the next is ended at its first clearing
+and can't show the others. A file counts only if it was there, as a header is often written only if
+it is missing, and not if it is rewritten after the tasks, which may keep their rows.
 
 Three things that differ between runs by no fault of the script are made the same: the cluster's size,
 the order in which `as_completed` gives futures, and fsspec's tokens. Those hold the process's id, and
@@ -42,6 +47,8 @@ Dask's names seed its sorts, so no `set_index` of what `read_parquet` read from 
 | Start over if the script changes anything older than its run | Exact, and the first plan. But a log, a settings file, a `Variable` or a query of SQLite then repeats every append, and fails every script with a `once` task |
 | The same, but only for what tasks have changed, and compare the rest by its bytes | Chosen. Those four resume |
 | Start over in place, if nothing has been taken yet | Not built. It saves one start of Python, and needs a second path that races with the script's threads |
+| Take one plain clearing for the script's word | Built first. A test doubled rows with a `DROP` of another table, and with any write to SQLite |
+| Start over, and check the clearings only when the adder is submitted | Not built. It would refuse less often, but after the script had cleared some of the rows |
 | Always fail when a run differs | Simplest, but a script with the time in its arguments could never restart after a write |
 
 Eighty random scripts of tasks' and scripts' writes, appends, copies, moves and removals, each lost
@@ -55,12 +62,15 @@ takes 121 runs.
 - A script that submits other work the second time fails if a task had added rows. That includes
   one with an actor, one whose tasks use `__file__`, `to_parquet(append=True)` once files have been
   added, and a loop over `wait(return_when="FIRST_COMPLETED")` that submits writers in another order.
-- Writing over an older file counts as adding rows, since the gate can't tell those apart. A new file
-  under a random name does not, so starting over repeats that.
-- One plain clearing is taken for the script's word that it is safe to start over. If it removes one
-  of its tasks' files, their appends to another are repeated, after a notice.
-- A plugin or `client.run` is judged after it has made its change.
-- What the script sends through a driver that is not watched [is not seen](bugs/scripts-bare-driver-clears-unseen.md).
-- A script that exits while its worker is cut off still runs again, but then resumes to its end.
-- Stored: `Submit.notes` and `Submit.dropped`, and five fields of a script's row. Older rows need no
+- A script is refused, with its data intact, if it clears with `DELETE ... WHERE` or inside SQLite,
+  or if it has to empty two files that were new in its first run. So is one that clears anything
+  while its tasks start programs, or that only reads a server over a bare socket, as they do.
+- A clearing that the first run made only under some condition is taken to come again.
+- Each submission waits for the driver, and so does each listing of a folder. A task parses each of
+  its statements, and asks PostgreSQL once for the volatile functions if a query has a call.
+- Still open: [plugins](bugs/plugin-clears-before-it-is-judged.md),
+  [random names](bugs/starting-over-repeats-a-random-name.md),
+  [counts of what is left](bugs/resumed-script-counts-what-is-left.md) and
+  [a script that had ended](bugs/ended-script-runs-again.md).
+- Stored: `Submit.notes` and `Submit.dropped`, and six fields of a script's row. Older rows need no
   conversion.

@@ -3,15 +3,10 @@
 import sqlite3
 from contextlib import closing
 
-import pytest
-
 from slackwater.system import writes
 from tests.cluster.rig import Rig
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/memory-restart-repeats-a-commit.md"
-)
 def test_a_commit_counts_while_its_connection_is_open(tmp_path):
     def commit():
         with closing(sqlite3.connect(tmp_path / "db")) as link:

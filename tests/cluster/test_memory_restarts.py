@@ -1,11 +1,14 @@
 """Whatever can't be taken back is counted where a worker looks before it restarts a task."""
 
+import logging
+
 import dask
 import dask.bag as db
 import pytest
 
 from slackwater import Queue, Variable, get_client
 from slackwater.system import writes
+from slackwater.system.gate_page import ADDED_ROWS
 from tests.cluster.rig import Rig
 
 
@@ -47,3 +50,16 @@ def test_the_page_counts_it(rig, tmp_path, act):
 
     Queue("items", rig.client).put(1)
     assert bool(rig.client.submit(count, pure=False).result(120)) != (act is submits_a_plain_task)
+
+
+@pytest.mark.parametrize("is_log", [False, True])
+def test_so_it_does_a_row_in_a_file_that_is_still_open(rig, tmp_path, is_log):
+    def count():
+        handler = logging.FileHandler(tmp_path / "rows")
+        if is_log:
+            handler.emit(logging.makeLogRecord({"msg": "line"}))
+        else:
+            print("row", file=handler.stream, flush=True)
+        return writes.page.has_appended & ADDED_ROWS
+
+    assert bool(rig.client.submit(count).result(120)) != is_log

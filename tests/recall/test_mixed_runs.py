@@ -1,4 +1,4 @@
-"""Scripts that are safe to run twice, and end as no plain run of theirs would."""
+"""Scripts that are safe to run twice, end as a plain run of theirs would, or are refused."""
 
 import os
 import sqlite3
@@ -9,10 +9,6 @@ import pytest
 from .test_restarts import PREAMBLE, shared_fleet  # noqa: F401
 
 REFUSED = 125
-
-
-def bug(name):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
 
 
 @pytest.fixture
@@ -30,7 +26,6 @@ def succeeds(shared_fleet, tmp_path):  # noqa: F811
     return run
 
 
-@bug("lost-scripts-running-task-is-repeated")
 def test_a_once_child_of_a_task_that_outlasts_the_lost_run(succeeds, tmp_path):
     succeeds(
         "def parent():",
@@ -48,7 +43,6 @@ def test_a_once_child_of_a_task_that_outlasts_the_lost_run(succeeds, tmp_path):
     assert (tmp_path / "mails").read_text() == "mail "
 
 
-@bug("resumed-script-takes-done-work-for-the-rest")
 def test_a_task_for_each_file_that_is_left(succeeds, tmp_path):
     (inbox := tmp_path / "inbox").mkdir()
     for name in "abcd":
@@ -63,7 +57,6 @@ def test_a_task_for_each_file_that_is_left(succeeds, tmp_path):
     assert not (is_done and os.listdir(inbox))
 
 
-@bug("restarted-script-clears-by-a-link-or-a-cache")
 def test_a_link_that_points_to_a_fresh_folder(succeeds, tmp_path):
     is_done = succeeds(
         "(FOLDER / str(RUN)).mkdir()",
@@ -75,7 +68,6 @@ def test_a_link_that_points_to_a_fresh_folder(succeeds, tmp_path):
     assert not is_done or os.listdir(tmp_path / "current") == ["part"]
 
 
-@bug("restarted-script-clears-by-a-link-or-a-cache")
 def test_a_file_in_shared_memory(succeeds):
     part = f"/dev/shm/test-mixed-runs-{os.getpid()}"
     try:
@@ -90,7 +82,6 @@ def test_a_file_in_shared_memory(succeeds):
             os.unlink(part)
 
 
-@bug("scripts-statement-is-misjudged-as-clearing")
 def test_an_insert_into_another_table_clears_nothing(succeeds, tmp_path):
     with closing(sqlite3.connect(tmp_path / "db")) as database:
         database.executescript("create table runs (a); create table sales (a)")

@@ -10,7 +10,7 @@ from slackwater.protocol import clients, recall, workers
 from slackwater.protocol import scripts as steps
 from slackwater.protocol.base import TASK_TICKET, basis_of
 from slackwater.protocol.recall import FOUND, NAME, NAMED, Finding
-from slackwater.protocol.tasks import Done, path_digest
+from slackwater.protocol.tasks import Acted, Done, path_digest
 from tests.core.desk import Desk, FollowedDesk
 from tests.core.test_rights import ANN, BOB, people
 from tests.core.test_submitted_scripts import RUNNER, begun, crash, do, submitted
@@ -110,6 +110,29 @@ def test_a_running_task_may_finish_before_the_next_run_but_not_for_ever(desk):
     desk.wait(heritage.GRACE_SECONDS + 1)
     assert stopped() == [[endless]]
     assert desk.cluster.result(quick).ready
+
+
+@pytest.mark.parametrize("end", ["finishes", "never", "acts as it is stopped"])
+def test_one_that_has_had_an_effect_is_never_stopped_and_run_again(desk, end):
+    script, _, first = running_script(desk)
+    key = submit(first, "a", script=script, run=1)
+    if end != "acts as it is stopped":
+        desk.handle(events.WorkerSpoke("w", [Acted(key)]))
+    crash(desk, script)
+    desk.wait(heritage.GRACE_SECONDS + 1)
+    is_stopped = any(each.stop for each in desk.heard("w", workers.Recall))
+    assert is_stopped == (end == "acts as it is stopped")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(heritage, "ACTING_SECONDS", heritage.GRACE_SECONDS + 1.25)
+        if end == "finishes":
+            finish(desk, key, b"x", had_effect=True)
+        desk.wait(1)
+    if end != "finishes":
+        desk.handle(events.WorkerSpoke("w", [Acted(key), workers.Returned([key])]))
+    desk.wait(1)
+    assert runs_of(desk, script) == 1 + (end == "finishes")
+    reason = desk.machine.durable.scripts.all[script].reason
+    assert ("was stopped after a side effect" in reason) == (end != "finishes")
 
 
 @pytest.mark.parametrize("is_undone", [False, True])

@@ -64,9 +64,9 @@ def test_a_removal_is_on_record_before_it_happens(night, removal):  # noqa: F811
 
         def write(name):
             (FOLDER / "out").mkdir(exist_ok=True)
-            append(FOLDER / "out" / name, "row")
+            (FOLDER / "out" / name).write_text("row")
             ran(name)
-            __import__("http.client").client.HTTPConnection("127.0.0.1", 1).putrequest("PUT", "/")
+            slackwater.system.writes.note_changed("the service at 127.0.0.1")
             slackwater.get_client().publish_dataset(**{{name: 1}}, override=True)
             slackwater.system.writes.note_changed(f"lake/{{name}}")  # as an upload does
             return FOLDER / "out" / name
@@ -158,8 +158,7 @@ def test_nor_is_one_to_another_folder_variable_or_service(night):  # noqa: F811
     assert runs == ["write"]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/scripts-bare-driver-clears-unseen.md")
-def test_a_table_that_the_script_clears_over_a_bare_socket_is_filled_again(night):  # noqa: F811
+def test_a_table_that_the_script_clears_over_a_bare_socket_is_never_left_empty(night):  # noqa: F811
     with socket.create_server(("127.0.0.1", 0)) as server:
         runs = night(
             f"""
@@ -173,6 +172,8 @@ def test_a_table_that_the_script_clears_over_a_bare_socket_is_filled_again(night
             send("clear")
             client.submit(send, "fill").result()
             lose()
-            """
+            """,
+            status=125,
+            says="the rows or requests of the task send",
         )
-    assert runs.count("fill") == runs.count("clear")
+    assert runs == ["clear", "fill"]

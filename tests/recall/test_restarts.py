@@ -469,14 +469,14 @@ def test_futures_complete_in_the_order_that_the_earlier_run_saw(night, tmp_path)
 
         slackwater.Event(f"{FOLDER} 1").set()
         waiting = slackwater.as_completed(client.map(after, range(2)), with_results=True)
-        for _, turn in waiting:
-            client.submit(append, FOLDER / "rows", turn).result()
+        for at, (_, turn) in enumerate(waiting):
+            client.submit(append, FOLDER / "rows", f"{at}:{turn}").result()
             if turn == 0:
                 lose()
             slackwater.Event(f"{FOLDER} {turn - 1}").set()
         """
     )
-    assert (tmp_path / "rows").read_text() == "1 0 "
+    assert (tmp_path / "rows").read_text() == "0:1 1:0 "
 
 
 def test_a_sort_is_seeded_alike_in_every_run(night):

@@ -48,9 +48,19 @@ def test_one_through_pythons_sockets_is_left_to_the_hooks(worker, port):
     assert not worker.end.had_effect
 
 
-def test_a_replay_that_makes_its_marker_again_may_send_nothing(worker, tmp_path, port):
+MARKERS = {
+    "file": lambda path: path.open("x").close(),
+    "folder": lambda path: path.mkdir(),
+    "link": lambda path: path.symlink_to("."),
+    "hard link": lambda path: path.hardlink_to(path.with_name("receipt")),
+}
+
+
+@pytest.mark.parametrize("mark", MARKERS.values(), ids=MARKERS)
+def test_a_replay_that_makes_its_marker_again_may_send_nothing(worker, tmp_path, port, mark):
     def pay():
-        (tmp_path / "paid").open("x").close()
+        (tmp_path / "receipt").write_text("paid")
+        mark(tmp_path / "paid")
         HTTPConnection("127.0.0.1", port).request("POST", "/pay")
 
     assert first_run(worker, pay) == (None, Fence.REPLAY)

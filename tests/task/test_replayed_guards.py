@@ -5,7 +5,6 @@ import socket
 from functools import partial
 from http.client import HTTPConnection
 
-import pytest
 from task.second_runs import STOPPED, files_in, first_run, second_run, worker
 
 from slackwater.protocol.base import Fence
@@ -13,9 +12,6 @@ from slackwater.protocol.base import Fence
 __all__ = ["worker"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/replay-passes-a-link-guard.md"
-)
 def test_a_replay_that_links_its_marker_again_may_send_nothing(worker, tmp_path):
     with socket.create_server(("127.0.0.1", 0)) as server:
         port = server.getsockname()[1]

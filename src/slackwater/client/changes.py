@@ -2,7 +2,7 @@
 
 One that reaches what its tasks have written means that their work no longer stands. If this run is
 still taking that work over, it is ended there. Otherwise the change waits until the scheduler has
-recorded that the next run must start over.
+recorded that the next run must start over. Whether it may depends on what the script clears.
 
 The driver does this on its own connection, so any thread or program of the script may be the one
 that waits, whatever locks it holds.
@@ -25,7 +25,16 @@ from slackwater.client.errors import ClusterError
 from slackwater.protocol import recall
 from slackwater.protocol import scripts as steps
 from slackwater.protocol.base import session_of
-from slackwater.protocol.tasks import OBJECTS, SERVERS, digests_in, path_digest, reaches
+from slackwater.protocol.tasks import (
+    OBJECTS,
+    SERVERS,
+    addition,
+    digests_in,
+    path_digest,
+    reaches,
+    taken_from,
+    with_folders,
+)
 from slackwater.system import changes as kinds
 from slackwater.system.writes import LOG_SUFFIXES
 
@@ -49,6 +58,8 @@ class Changes:
         self._stored: set[str] = set()  # paths that the scheduler will judge
         self._fresh: set[str] = set()  # those that it has made since its last submission
         self._clearing = ""
+        self._cleared: set[bytes] = set()
+        self._untold = b""  # of those
 
     def __enter__(self) -> Self:
         self._log.touch()
@@ -99,6 +110,14 @@ class Changes:
             self._is_resuming = False
         elif kind == kinds.CLEARING:
             self._clearing = text and text.rstrip("/") + "/"
+        elif kind == kinds.LISTING:
+            self._listing(os.path.realpath(text))
+        elif kind == kinds.SUBMITTING:
+            self._tell_cleared()
+        elif kind == kinds.ADDING:
+            self._tell_cleared(addition(os.fsencode(text)))
+        elif kind == kinds.EMPTYING:
+            self._emptying(text)
         elif kind == kinds.CONNECTING:
             for name in (SERVERS, OBJECTS) if int(text) != self.script_pid else ():
                 self._change(kinds.UNCLEAR, name)
@@ -108,24 +127,55 @@ class Changes:
         elif not text.startswith(self._home):
             self._change(kind, text)
 
+    def _listing(self, folder: str) -> None:
+        """It would submit only what is left to do, and be given the tasks that did the rest."""
+        if self._is_resuming and path_digest(taken_from(os.fsencode(folder))) in self._written():
+            raise steps.StartOver(f"it lists {_printable(folder)}, where its tasks removed files")
+
+    def _emptying(self, name: str) -> None:
+        """A new file may be made only if it is missing, and one that is rewritten after its tasks
+        have added to it may keep their rows."""
+        is_file = name.startswith("/") and not name.endswith("/")
+        if name.startswith(self._home) or (is_file and not os.path.exists(name)):
+            return
+        if self._is_resuming or path_digest(os.fsencode(name)) not in self._written():
+            self._note_cleared(name)
+
+    def _note_cleared(self, name: str) -> None:
+        digests = list(map(path_digest, with_folders(os.fsencode(name))))
+        has_room = len(self._cleared) * len(digests[0]) < steps.MOST_CHANGED
+        if has_room and self._cleared.isdisjoint(digests):
+            self._cleared.add(digests[0])
+            self._untold += digests[0]
+
+    def _tell_cleared(self, added: bytes = b"") -> None:
+        if self._untold or added:
+            self._ask(steps.Clearing(self._key, self._runner, self._untold, added))
+            self._untold = b""
+
     def _change(self, kind: int, path: str) -> None:
         """A database's log stands for the database. Even its readers make and remove that."""
-        if self._is_undone:
-            return
         if suffix := next(filter(path.endswith, LOG_SUFFIXES), ""):
             if kind in (kinds.NEW, kinds.REMOVED):
                 return
             path = path.removesuffix(suffix)
-        if kind == kinds.REMOVED and path.startswith("/") and os.path.isdir(path):
-            path += "/"
+        if path.startswith("/") and os.path.islink(path):  # tasks list where it has led them
+            target = os.path.realpath(path)
+            if not os.path.islink(target):  # as in a loop
+                self._change(kinds.UNCLEAR, target + "/" * os.path.isdir(target))
+        if kind == kinds.REMOVED and path.startswith("/"):
+            self._note_cleared(path := path + "/" * os.path.isdir(path))
+        if self._is_undone:
+            self._tell_cleared()
+            return
         names = path, *map(str, PurePosixPath(path).parents)  # a task may have moved one of those
         digests = [path_digest(os.fsencode(each)) for each in names]
         if self._is_busy and kind != kinds.NEW and not self._is_settled(path):
             self._wrote = None
-        if reaches(digests, wrote := self._written()):
-            clears = kind in (kinds.WRITTEN, kinds.REMOVED) and not wrote.isdisjoint(digests)
+        if reaches(digests, self._written()):
             why = f"it may change {_printable(path) or 'anything'}, as its tasks may have"
-            self._ask(steps.Undone(self._key, self._runner, why, clears))
+            self._tell_cleared()
+            self._ask(steps.Undone(self._key, self._runner, why))
             self._is_undone = True
             if self._is_resuming:
                 raise steps.StartOver(why)
@@ -134,7 +184,7 @@ class Changes:
         elif self._is_busy and not self._is_settled(path):
             self._ask(steps.Changing(self._key, self._runner, b"".join(digests)))
             self._stored.add(path)
-        if kind not in (kinds.REMOVED, kinds.UNCLEAR):
+        if kind != kinds.UNCLEAR and (kind != kinds.REMOVED or path.startswith("/")):
             kinds.log_write(str(self._log), kind, path)
 
     def _is_settled(self, path: str) -> bool:

@@ -92,7 +92,15 @@ class Undone(_Step):
     key: Key
     runner: Key
     why: Annotated[str, Meta(max_length=MOST_WHY_CHARS)]
-    clears: bool = True  # plainly. If not, starting over must repeat nothing that adds rows
+
+
+class Clearing(_Step):
+    """What the script clears by itself, so that its tasks may add to it again."""
+
+    key: Key
+    runner: Key
+    digests: Annotated[bytes, Meta(max_length=MOST_CHANGED)]  # as in `Done.wrote`
+    added: Annotated[bytes, Meta(max_length=MOST_CHANGED)] = b""  # to by `to_parquet`, likewise
 
 
 class Changing(_Step):
@@ -103,7 +111,7 @@ class Changing(_Step):
     digests: Annotated[bytes, Meta(max_length=MOST_CHANGED)]  # as in `Done.wrote`
 
 
-Step = Adopt | Find | List | Read | Wait | Begin | Write | Exit | Undone | Changing
+Step = Adopt | Find | List | Read | Wait | Begin | Write | Exit | Undone | Clearing | Changing
 
 
 class Permit(Struct):

@@ -156,9 +156,10 @@ def path_digest(path: bytes) -> bytes:
 
 
 UNSEEN_FILES = path_digest(b"")  # stands for any, such as a static program's
-# These stand for what has no path: any table or service, any object, and the fact that a change was
-# one that a repeat would add to. A path with a slash at its end stands for anything below it.
-SERVERS, OBJECTS, ADDED = "a table or a service", "any object", "<added>"
+# These stand for what has no path: any table or service, and any object. A path with a slash at its
+# end stands for anything below it.
+SERVERS, OBJECTS = "a table or a service", "any object"
+_OPENS, _CLOSES = path_digest(b"<added>"), path_digest(b"</added>")
 MOST_WROTE = 4096 * len(UNSEEN_FILES)  # for one task
 
 
@@ -170,6 +171,38 @@ def shared(name: str) -> str:
 def service(host: object) -> str:
     """Likewise."""
     return f"the service at {host}"
+
+
+def table(database: object, name: str) -> str:
+    """Likewise."""
+    return f"the table {name} of {database}"
+
+
+def taken_from(folder: bytes) -> bytes:
+    """Likewise, for the removal of a file that was there before the task."""
+    return b"taken from " + folder
+
+
+def with_folders(name: bytes) -> list[bytes]:
+    """It, and what stands for each folder that it is in."""
+    names, folder = [name], name.rstrip(b"/")
+    while folder := folder.rpartition(b"/")[0]:
+        names.append(folder + b"/")
+    return names
+
+
+def addition(name: bytes = b"") -> bytes:
+    """Says in `Done.wrote` that a repeat would add to that. With no name, it can't be cleared."""
+    return b"".join([_OPENS, *map(path_digest, with_folders(name) if name else ()), _CLOSES])
+
+
+def before_additions(wrote: bytes) -> bytes:
+    return wrote.partition(_OPENS)[0]
+
+
+def additions_in(wrote: bytes) -> list[list[bytes]]:
+    """For each, the digests of what would take it back by being cleared. Its own is the first."""
+    return [digests_in(each.partition(_CLOSES)[0]) for each in wrote.split(_OPENS)[1:]]
 
 
 def reaches(changed: Collection[bytes], wrote: Set[bytes]) -> bool:
@@ -255,6 +288,12 @@ def effect_not_repeated(failure: Failure) -> Failure:
     return Failure(failure.cause, text, task=failure.task)
 
 
+class Acted(Message):
+    """A task that is running, or has just been stopped, has had an effect. It is sent once."""
+
+    key: int
+
+
 class ChildActed(Message):
     """A task that this running one has submitted, however indirectly, has had an effect."""
 
@@ -270,4 +309,5 @@ class Describe(Message):
 _OfFamily = Restarting | ChildActed
 ToTasks = Run | Recall | Lease | File | ForgetFile | TokenHolders | Tokens | Recorded | _OfFamily
 _Ends = Done | Erred | Returned | ScriptEnded
-FromTasks = _Ends | Seceded | Describe | Renew | Output | Tokens | Recorded | Restarting
+_News = Seceded | Acted
+FromTasks = _Ends | _News | Describe | Renew | Output | Tokens | Recorded | Restarting

@@ -11,6 +11,10 @@ from functools import cache
 
 # Changes. Each waits for the driver's consent. An empty path stands for anything.
 NEW, WRITTEN, APPENDED, REMOVED = b"NWAR"
+EMPTYING = ord("E")  # comes before changes that leave nothing of that file, folder or table
+ADDING = ord("D")  # with a folder that `to_parquet` is to add files to
+LISTING = ord("L")  # with a folder that it is about to list
+SUBMITTING = ord("T")  # so that what it has cleared is on record before the tasks
 UNCLEAR = ord("M")  # a change that may or may not clear what was there
 CONNECTING = ord("P")  # with the process, which may be a program that clears a bucket or a table
 BLIND = ord("B")  # with a program that it is starting, of which the gate will see nothing

@@ -9,10 +9,11 @@ from typing import NamedTuple
 import msgspec
 from xxhash import xxh3_64
 
-from slackwater.system.changes import APPENDED, NEW, WRITTEN
+from slackwater.system.changes import APPENDED, NEW, REMOVED, WRITTEN
 from slackwater.system.versions import digest_of
 
 BLOCK_BYTES = 1 << 20
+GONE = 1  # the version of a file that the script has removed
 
 
 class Notes(msgspec.Struct, array_like=True):
@@ -35,7 +36,7 @@ def merged(stored: Iterable[bytes]) -> Notes:
 class Change(NamedTuple):
     name: str
     version: int  # a digest, or 0 if the script has only added to its end
-    is_new: bool  # this run has made it
+    is_new: bool  # this run has made it or, if it is gone, had not written it
 
 
 class OwnFiles:
@@ -44,6 +45,7 @@ class OwnFiles:
     def __init__(self, log: str) -> None:
         self._log, self._place = log, 0
         self._kinds: dict[str, set[int]] = {}
+        self._given = set[str]()
 
     def changed(self) -> Iterator[Change]:
         """Since the last call."""
@@ -60,7 +62,10 @@ class OwnFiles:
             if APPENDED in (kinds := self._kinds[name]) and WRITTEN not in kinds:
                 yield Change(name, 0, NEW in kinds)
             elif version := version or _content(name):
+                self._given.add(name)
                 yield Change(name, digest_of(version), NEW in kinds)
+            elif REMOVED in kinds:
+                yield Change(name, GONE, name not in self._given)
 
 
 def _content(path: str) -> str:

@@ -16,7 +16,7 @@ from typing import Any, Protocol
 from slackwater.client.recall.notes import Notes
 from slackwater.dask_compat.diverting import divert
 from slackwater.dask_compat.exchanges.switch import is_on
-from slackwater.system.changes import CLEARING, tell_driver
+from slackwater.system.changes import ADDING, CLEARING, EMPTYING, tell_driver
 
 
 class Run(Protocol):
@@ -43,6 +43,17 @@ def install(run: Run, module: Any) -> None:
     divert(module.to_parquet, partial(_to_parquet, run))
 
 
+def remove_tree(original: Any, path: Any, *args: Any, **kwargs: Any) -> Any:
+    """The gate would show only its first file, at which a run that resumes is ended."""
+    if kwargs.get("dir_fd") is None and not os.path.islink(path):
+        tell_driver(EMPTYING, _name_of(os.fsdecode(path)))
+    return original(path, *args, **kwargs)
+
+
+def _name_of(folder: str) -> str:
+    return (folder.rstrip("/") if "://" in folder else os.path.realpath(folder)) + "/"
+
+
 def _to_parquet(run: Run, original: Any, /, *args: Any, **kwargs: Any) -> Any:
     from dask.dataframe.io.parquet.arrow import ArrowDatasetEngine
     from fsspec.utils import stringify_path
@@ -52,12 +63,14 @@ def _to_parquet(run: Run, original: Any, /, *args: Any, **kwargs: Any) -> Any:
     is_plain = is_at_once and not (options.get("filesystem") or options.get("engine"))
     if options.get("append"):
         run.notes.appends_to = ascii(stringify_path(options["path"]))
+        tell_driver(ADDING, _name_of(stringify_path(options["path"])))
     if not (options.get("overwrite") and is_plain):
         return original(*args, **kwargs)
     find: Any = ArrowDatasetEngine.extract_filesystem
     fs, (folder, *_), _, _ = find(
         stringify_path(options["path"]), None, {}, {}, options.get("storage_options")
     )
+    tell_driver(EMPTYING, _name_of(stringify_path(options["path"])))
     remove, overwrite = fs.rm, Overwrite()
 
     def clear() -> None:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import enum
 import os
 import re
+import shutil
 import threading
 from collections import Counter, deque
 from collections.abc import Iterable, Mapping
@@ -18,7 +19,7 @@ from xxhash import xxh3_128_hexdigest
 
 from slackwater.client.recall import overwriting
 from slackwater.client.recall.modules import Modules
-from slackwater.client.recall.notes import Notes, OwnFiles
+from slackwater.client.recall.notes import GONE, Notes, OwnFiles
 from slackwater.client.recall.resuming import Resuming
 from slackwater.client.recall.values import look_at
 from slackwater.client.session.state import Session
@@ -27,7 +28,7 @@ from slackwater.protocol.clients import Submit
 from slackwater.protocol.recall import MOST_RECORDED, Earlier, Past
 from slackwater.protocol.scripts import CHANGES_VARIABLE, REPLAY_VARIABLE
 from slackwater.protocol.tasks import shared
-from slackwater.system.changes import REMOVED, SUBMITTED, UNCLEAR, tell_driver
+from slackwater.system.changes import REMOVED, SUBMITTED, SUBMITTING, UNCLEAR, tell_driver
 from slackwater.system.imports import after_import
 from slackwater.system.portable import after_fork
 from slackwater.system.versions import digest_of
@@ -75,9 +76,10 @@ class Replay:
 
     def look_at_files(self, session: Session) -> None:
         """Comes before each submission, whose tasks may read them."""
+        tell_driver(SUBMITTING)
         with self.lock:
             for change in self._files.changed():
-                if change.version:
+                if change.version and not (change.version == GONE and change.is_new):
                     self.notes.versions.append((digest_of(change.name), change.version))
                 if resuming := self.resuming(session):
                     resuming.check(change)
@@ -138,6 +140,7 @@ def _begin() -> Replay | None:
     replay = Replay(*numbers)
     divert(import_module("cloudpickle.cloudpickle")._get_or_create_tracker_id, replay.name_class)
     divert(import_module("dask.hashing").hash_buffer_hex, replay.hash_anywhere)
+    divert(shutil.rmtree, overwriting.remove_tree)
     after_import("fsspec.spec", _name_file_systems)
     after_import("dask.dataframe.dask_expr.io.parquet", partial(overwriting.install, replay))
     import_module("slackwater.task.effects.script").watch()

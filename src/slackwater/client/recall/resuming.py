@@ -51,8 +51,8 @@ class Resuming:
             tell_driver(CAUGHT_UP)
 
     def check(self, change: Change) -> None:
-        """A new file that no earlier run had can't have been an input. One that the script appends
-        to must be a log, so that is no reason to fail."""
+        """Making or removing a file that no earlier run wrote leaves their inputs as they were. One
+        that the script appends to must be a log, so that is no reason to fail."""
         name = digest_of(change.name)
         is_same = (name, change.version) in self._versions
         is_harmless = change.is_new and name not in self._written

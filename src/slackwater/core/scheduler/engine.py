@@ -62,7 +62,7 @@ from slackwater.protocol.intents import Intent
 from slackwater.protocol.observing import Probed, Seen, Spent, Timed
 from slackwater.protocol.plugins import PluginState
 from slackwater.protocol.store import Deposited, Unserved
-from slackwater.protocol.tasks import Recorded, Renew, Restarting
+from slackwater.protocol.tasks import Acted, Recorded, Renew, Restarting
 from slackwater.protocol.truces import Farewell, Fenced, Heeded
 
 REST_SECONDS_A_WORKER = 5e-4  # between policy cycles, which look at each, while no job runs
@@ -195,6 +195,7 @@ class Engine:
             workers.Erred: outcomes.erred,
             workers.Returned: outcomes.returned,
             workers.Seceded: outcomes.seceded,
+            Acted: lambda _, acted: self.keeping.acted(acted.key),
             workers.Describe: outcomes.describe,
             Restarting: self.second_runs.offspring.restarting,
             Intent: partial(record_intent, cluster, facts),

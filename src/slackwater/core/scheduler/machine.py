@@ -80,6 +80,7 @@ class SchedulerMachine:
         self.coordination = coordination = Coordination(
             cluster, durable, engine.quota, names, engine.states.strays
         )
+        questions.recall.heritage.waiting = coordination.waiting
         self.clients = Clients(engine, durable, intake, questions, coordination)
         self.links = links = Links(engine, durable, names, self.clients, coordination)
         self._handlers: dict[type, Callable[[Any], Any]] = {

@@ -204,7 +204,8 @@ class StoredScript(Struct, array_like=True):
     undone: str = ""  # why
     changed: bytes = b""  # see `protocol.scripts.Changing`
     once: str = ""  # a task so marked that its clients have submitted, and its record lacks
-    has_cleared: bool = True  # see `protocol.scripts.Undone`
+    cleared: bytes = b""  # these two are as in `protocol.scripts.Clearing`
+    added: bytes = b""
 
 
 class StoredCache(Struct, array_like=True):

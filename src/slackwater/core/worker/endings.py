@@ -300,6 +300,9 @@ class Endings:
         """An effect that came between the choice of a victim and its end bars the restart too."""
         slot = self._slots.at(event.slot)
         task = slot.ousted if slot.is_ending else slot.task
+        if task is not None and not task.is_known_to_act:
+            task.is_known_to_act = True
+            self._outbox.append(link.Acted(task.run.key))
         if task is not None and self._assigned.get(task.run.key) is task:
             task.had_effect = True
             if slot.is_ending and task.must_go_on:
@@ -396,6 +399,7 @@ class Endings:
             self._slots.queue.remove(task)
         for slot in self.processes_of(task):
             self._slots.end(slot)
+            slot.ousted = task if task.abandoned else None
 
     def processes_of(self, task: Task) -> list[Process]:
         return [each for each in self._slots.everyone if each.task is task]

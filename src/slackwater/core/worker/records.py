@@ -64,6 +64,7 @@ class Task(Struct, gc=False, eq=False):
     rank: tuple[int, ...] = ()  # see queueing.py
     had_effect: bool = False  # in its present run, when its process was last heard from
     child_had_effect: bool = False  # see ChildActed
+    is_known_to_act: bool = False  # see `protocol.tasks.Acted`
 
     def __post_init__(self) -> None:
         """Fills in `cold_bytes`, `reused` and `fits_card`."""

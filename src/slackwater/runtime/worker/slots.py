@@ -260,6 +260,7 @@ class SlotDriver:
         task, process = self._machine.slots.at(index).task, self._processes[index]
         if task and task.abandoned and not self._is_writing(process):  # it may have ended meanwhile
             process.kill()
+            self._report_effect(process)
             self._report(events.SlotDied(index, -signal.SIGKILL))
             self._loop.call_soon(self._step)
 
@@ -291,8 +292,12 @@ class SlotDriver:
         """Comes before a victim may be chosen."""
         for each in self._machine.slots.all:
             process = self._processes.get(each.index)
-            if each.task and process and process.is_up and process.gate.had_effect:
-                self._report(events.Acted(each.index))
+            if each.task and process and process.is_up:
+                self._report_effect(process)
+
+    def _report_effect(self, process: TaskProcess) -> None:
+        if process.gate.had_effect:
+            self._report(events.Acted(process.index))
 
     def _report_paging(self, process: TaskProcess) -> None:
         if paged := process.gate.paged():
@@ -484,8 +489,8 @@ class SlotDriver:
             self._errands.start(_close(process, slot))
         else:
             process.kill()
-            if slot.ousted and process.gate.had_effect:
-                self._report(events.Acted(index))
+            if slot.ousted:
+                self._report_effect(process)
         process.life.add_done_callback(gone)
 
     def _discard(self, folder: Path) -> None:

@@ -10,56 +10,110 @@ import os
 from collections.abc import Callable
 from contextlib import closing
 from functools import partial, wraps
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 
-from slackwater.protocol.tasks import SERVERS
+from slackwater.protocol.tasks import SERVERS, table
 from slackwater.system import writes
 from slackwater.system.imports import after_import
 from slackwater.task.plugins import claims
 
 if TYPE_CHECKING:
-    from slackwater.task.effects.statements import Tables
+    from slackwater.task.effects.statements import Change
     from slackwater.task.effects.tracking import Effects
 
 _LISTING = "select table_name from information_schema.tables"
 _LISTINGS = dict.fromkeys(("mysql", "mariadb"), _LISTING)
 _LISTINGS["postgresql"] = "select relname from pg_class where relpersistence <> 't'"
+# Only these of a user's functions may change anything.
+_VOLATILE = (
+    "select proname from pg_catalog.pg_proc p join pg_catalog.pg_namespace n "
+    "on n.oid = pronamespace where provolatile = 'v' and nspname <> 'pg_catalog'"
+)
 IN_FILES = "sqlite", "duckdb"
+_HEAD_CHARS = 500  # of an INSERT, which have its table. A bulk load's statements are long
+
+
+class Link(NamedTuple):
+    server: object
+    database: object
+    dialect: str
+    new_cursor: Callable[[], Any] | None
+
+    def column(self, query: str) -> list[str]:
+        assert self.new_cursor is not None
+        with closing(self.new_cursor()) as cursor:
+            cursor.execute(query)
+            return [os.fsdecode(name) for (name,) in cursor.fetchall()]
 
 
 class Databases:
     def __init__(self, effects: Effects) -> None:
         self._effects = effects
-        self.has_marked = False  # the running task
+        self.begin_task()
         after_import("sqlalchemy", self._watch_sqlalchemy, needed_by="sqlalchemy")
         after_import("psycopg2.extensions", self._watch_psycopg2, needed_by="psycopg2")
 
-    def _check(self, server: object, text: str, dialect: str, tables: Tables | None) -> set[object]:
+    def begin_task(self) -> None:
+        self.has_marked = False
+        self._emptied = set[str]()
+        self._volatile: dict[object, set[str]] = {}  # by server
+
+    def _may_call_writer(self, link: Link, text: str) -> bool:
+        from slackwater.task.effects.statements import calls_in
+
+        if link.dialect != "postgresql" or "(" not in text or link.new_cursor is None:
+            return False
+        if (called := calls_in(text, link.dialect)) and link.server not in self._volatile:
+            self._volatile[link.server] = {each.lower() for each in link.column(_VOLATILE)}
+        return not called.isdisjoint(self._volatile.get(link.server, ()))
+
+    def _check(self, link: Link, text: str) -> set[object]:
         """Returns the tables that are the run's own, if the statement succeeds."""
         from slackwater.task.effects.statements import changes_of  # few processes need it
 
+        server, dialect = link.server, link.dialect
+        can_list = dialect in _LISTINGS and link.new_cursor is not None
+        tables = partial(link.column, _LISTINGS[dialect]) if can_list else None
         effects, new = self._effects, set[object]()
         if effects.is_fenced and dialect not in IN_FILES:
-            for table, is_new in changes_of(text, dialect, tables):
-                if not (is_new or (server, table) in new or (server, table) in effects.made):
+            for name, is_new in changes_of(text, dialect, tables):
+                if not (is_new or (server, name) in new or (server, name) in effects.made):
                     writes.overreach()
-                if table and is_new:
-                    new.add((server, table))
-        # A bulk load's statements are long.
-        if not self.has_marked and any(changes_of(text, dialect)):
+                if name and is_new:
+                    new.add((server, name))
+        if text[:_HEAD_CHARS].lstrip()[:6].lower() == "insert" and ";" not in text.rstrip("; \n"):
+            text = text[:_HEAD_CHARS]
+        changes = list(changes_of(text, dialect))
+        if dialect not in IN_FILES:
+            self._note(link, text, changes)
+        if changes and not self.has_marked:
             self.has_marked = True
-            if dialect not in IN_FILES:
-                writes.note_changed(SERVERS)
             with effects.guarding(dialect in IN_FILES):
                 effects.note_send()
         return new
+
+    def _note(self, link: Link, text: str, changes: list[Change]) -> None:
+        """For a script's next run. A function may only read, so it does not mark the task."""
+        from slackwater.task.effects.statements import emptied_by
+
+        if not changes:
+            if self._may_call_writer(link, text):
+                writes.note_changed(writes.ADDED)
+            return
+        writes.note_changed(SERVERS)
+        for name in emptied_by(text, link.dialect):
+            self._emptied.add(table(link.database, name))
+            writes.note_changed(writes.CLEARED + table(link.database, name))
+        for name, is_new in changes:
+            if not (is_new or table(link.database, name) in self._emptied):
+                writes.note_changed(writes.ADDED + (name and table(link.database, name)))
 
     def _watch_sqlalchemy(self, sqlalchemy: Any) -> None:
         def before(connection: Any, _cursor: Any, statement: Any, *_: Any) -> None:
             dialect, url = connection.dialect.name, connection.engine.url
             claims.note_statement(statement)
-            tables = _lister(dialect, lambda: connection.connection.cursor())
-            connection.info[__name__] = self._check(url, str(statement), dialect, tables)
+            link = Link(url, url.database, dialect, lambda: connection.connection.cursor())
+            connection.info[__name__] = self._check(link, str(statement))
 
         def after(connection: Any, *_: Any) -> None:
             self._effects.made.update(connection.info.pop(__name__, ()))
@@ -73,30 +127,24 @@ class Databases:
 
             @wraps(method)
             def check_and_call(cursor: Any, *args: Any, **kwargs: Any) -> Any:
-                link, text = cursor.connection, _text(name, cursor, args, kwargs)
-                tables = _lister("postgresql", partial(module.cursor, link))
-                new = self._check(link.dsn, text, "postgresql", tables)
+                its, text = cursor.connection, _text(name, cursor, args, kwargs)
+                new_cursor = None if its.async_ else partial(module.cursor, its)
+                database = None if its.closed else its.info.dbname
+                new = self._check(Link(its.dsn, database, "postgresql", new_cursor), text)
                 result = method(cursor, *args, **kwargs)
                 self._effects.made.update(new)
                 return result
 
             claims.set_method(module.cursor, name, check_and_call)
 
-        for name in ("execute", "executemany", "copy_expert", "copy_from"):
+        for name in ("execute", "executemany", "copy_expert", "copy_from", "callproc"):
             watch(name)
-
-
-def _lister(dialect: str, new_cursor: Callable[[], Any]) -> Tables | None:
-    def tables() -> list[str]:
-        with closing(new_cursor()) as cursor:
-            cursor.execute(_LISTINGS[dialect])
-            return [os.fsdecode(name) for (name,) in cursor.fetchall()]
-
-    return tables if dialect in _LISTINGS else None
 
 
 def _text(method: str, cursor: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> str:
     """The statement that one of psycopg2's methods sends."""
+    if method == "callproc":
+        return f"SELECT {args[0]}()" if args else ""
     if method == "copy_from":
         return f"COPY {args[1] if args[1:] else kwargs.get('table')} FROM STDIN"
     query = args[0] if args else kwargs.get("query", kwargs.get("sql", ""))

@@ -22,7 +22,16 @@ def _append_instead(module: Any) -> None:
             handler.mode = handler.mode.replace("w", "a")
         return open_file(handler)
 
-    module.FileHandler._open = _open
+    @wraps(emit := module.FileHandler.emit)
+    def emit_as_log(handler: Any, record: Any) -> None:
+        """A repeat may add its lines again."""
+        writes.gate().slackwater_thread_logs(True)
+        try:
+            emit(handler, record)
+        finally:
+            writes.gate().slackwater_thread_logs(False)
+
+    module.FileHandler._open, module.FileHandler.emit = _open, emit_as_log
 
 
 def _put_off_rotation(module: Any) -> None:

@@ -9,13 +9,14 @@ from types import SimpleNamespace
 from typing import Any
 
 from slackwater.protocol.scripts import CHANGES_VARIABLE
-from slackwater.protocol.tasks import SERVERS, service
+from slackwater.protocol.tasks import SERVERS, service, table
 from slackwater.system import writes
-from slackwater.system.changes import REMOVED, UNCLEAR, WRITTEN, log_write, tell_driver
+from slackwater.system.changes import EMPTYING, REMOVED, UNCLEAR, WRITTEN, log_write, tell_driver
 from slackwater.system.imports import after_import
+from slackwater.task.effects import sockets
 from slackwater.task.effects.buckets import Buckets
-from slackwater.task.effects.databases import IN_FILES, Databases
-from slackwater.task.effects.statements import changes_of, clears
+from slackwater.task.effects.databases import IN_FILES, Databases, Link
+from slackwater.task.effects.statements import changes_of, emptied_by
 
 
 def _log(name: str, version: str = "") -> None:
@@ -41,10 +42,16 @@ class _Buckets(Buckets):
 
 
 class _Databases(Databases):
-    def _check(self, server: object, text: str, dialect: str, tables: Any) -> set[object]:
+    def _check(self, link: Link, text: str) -> set[object]:
         """The gate sees the files of those that have no server."""
-        if dialect not in IN_FILES and not all(each.is_new for each in changes_of(text, dialect)):
-            tell_driver(REMOVED if clears(text, dialect) else UNCLEAR, SERVERS)
+        if link.dialect in IN_FILES:
+            return set()
+        if changes := list(changes_of(text, link.dialect)):
+            self._volatile.clear()
+        if not all(each.is_new for each in changes) or self._may_call_writer(link, text):
+            for name in emptied_by(text, link.dialect):
+                tell_driver(EMPTYING, table(link.database, name))
+            tell_driver(UNCLEAR, SERVERS)
             _log("a table")
         return set()
 
@@ -77,5 +84,6 @@ def watch() -> None:
     )
     _Buckets(unfenced)
     _Databases(unfenced)
+    sockets.watch(lambda _: tell_driver(UNCLEAR, SERVERS))
     after_import("http.client", _watch_requests, needed_by="http.client")
     after_import("logging", _exempt_logs, needed_by="logging")

@@ -40,6 +40,11 @@ _CHANGE = re.compile(
     r" (?:only )?(\S+(?: , \S+)*)"
 )
 _DROP = re.compile(r"drop (?:table|view) if exists (\S+)(?: cascade)?")
+_EMPTYING = re.compile(
+    r"(?:drop table(?: if exists)?|truncate(?: table)?) (\S+(?: , \S+)*)"
+    r"(?: (?:restart|continue) identity)?(?: cascade| restrict)?|delete from (\S+)"
+)
+_CALL = re.compile(r"(?<![\w$])([\w$]+) \(")
 _NAME = re.compile(r"(?:[\w$]+\.)*([\w$]{1,63})", re.A)  # PostgreSQL cuts a longer one
 
 Tables = Callable[[], Iterable[str]]
@@ -56,10 +61,15 @@ def changes_of(text: str, dialect: str = "", tables: Tables | None = None) -> It
         yield from _changes(words, tables)
 
 
-def clears(text: str, dialect: str) -> bool:
-    """Whether it plainly removes rows."""
-    statements = _statements(text, dialect)
-    return any(each.startswith(("drop ", "truncate ", "delete ")) for each in statements)
+def emptied_by(text: str, dialect: str) -> list[str]:
+    """The tables that it leaves no row in."""
+    found = filter(None, map(_EMPTYING.fullmatch, _statements(text, dialect)))
+    return [name for each in found for name in (each[1] or each[2]).split(" , ")]
+
+
+def calls_in(text: str, dialect: str) -> set[str]:
+    """The names of the functions that it may call, with no schema."""
+    return {name for words in _statements(text, dialect) for name in _CALL.findall(words)}
 
 
 def _statements(text: str, dialect: str) -> Iterator[str]:

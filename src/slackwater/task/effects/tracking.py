@@ -26,12 +26,20 @@ from urllib.parse import urlsplit
 
 from slackwater.protocol.base import REPLAYS, Fence
 from slackwater.protocol.slots import stand_ins_of
-from slackwater.protocol.tasks import ADDED, MOST_WROTE, SERVERS, UNSEEN_FILES, path_digest, service
+from slackwater.protocol.tasks import (
+    MOST_WROTE,
+    SERVERS,
+    addition,
+    path_digest,
+    service,
+    taken_from,
+    with_folders,
+)
 from slackwater.system import listings, writes
 from slackwater.system.gate_page import GATE_VARIABLE
 from slackwater.system.imports import after_import
 from slackwater.task import worker
-from slackwater.task.effects import log_files
+from slackwater.task.effects import log_files, sockets
 from slackwater.task.effects.buckets import Buckets
 from slackwater.task.effects.databases import Databases
 from slackwater.task.plugins import claims
@@ -53,6 +61,7 @@ _FREE = (  # nobody's output, so a second run may do as it likes
 )
 _DRAFTS = "/.slackwater-"  # of Dask's writers. Those of a finished one are other jobs' by now
 _CACHES = ("\n/dev/", "\n{home}/")  # it may write over these, but not remove them
+_SIGNS = ADDED, ALTERED, CLEARED = tuple(map(str.encode, writes.SIGNS))
 _LOGS = tuple(map(os.fsencode, writes.LOG_SUFFIXES))
 # A send by any other native library may be a change. Python's sockets and Arrow are watched from
 # above, and so are these drivers of databases, under SQLAlchemy and psycopg2.
@@ -71,6 +80,7 @@ class Effects:
         self._free = f"\n{os.path.realpath(scratch)}", *_FREE
         home = os.path.realpath(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"))
         self._caches = _listed(*(each.format(home=home) for each in _CACHES))
+        self._cache_folders = b"/dev/shm/", os.fsencode(f"{home}/")
         self._preload = os.fsencode(f"LD_PRELOAD={os.environ['LD_PRELOAD'].split(' ')[0]}")
         self.made = set[object]()  # the run's own objects and tables
         self._guarded = 0  # of its effects
@@ -79,6 +89,7 @@ class Effects:
         self._databases = Databases(self)
         listings.install()
         log_files.install()
+        sockets.watch(_gate.slackwater_watch_socket)
         after_import(name := "fsspec.implementations.cache_metadata", self._watch_indexes, name)
         for module, names in _SENDERS.items():
             after_import(module, partial(self._watch, *names), needed_by=module)
@@ -106,7 +117,8 @@ class Effects:
         self._guarded = page.sent_to = 0
         if not sets_up:
             page.changed.size = 0
-        self._databases.has_marked = False
+        page.sets_up = sets_up
+        self._databases.begin_task()
 
     @contextlib.contextmanager
     def setting_up(self) -> Iterator[None]:
@@ -134,6 +146,7 @@ class Effects:
     def end_task(self) -> bool:
         """Whether it had any."""
         page = self._allowance.page
+        page.sets_up = 0
         if page.fence and not self.has_replayed:
             _gate.slackwater_free_maps()
             page.fence = Fence.NONE
@@ -151,30 +164,35 @@ class Effects:
         return bool(page.files_left > 0 or (page.has_appended and not keeps_results))
 
     def changed_files(self, sets_up: bool, is_repeatable: bool) -> bytes:
-        """See `Done.wrote`. Set-up's programs and requests are taken to clear nothing."""
+        """See `Done.wrote`. Set-up's programs and requests are taken to clear nothing, and what it
+        has cleared takes the place of additions."""
         page, changed = self._allowance.page, self._allowance.page.changed
         if not (changed.size or page.effects):
             return b""
-        names = dict.fromkeys(each for each in changed.listed() if each or not sets_up)
-        logs = [each for each in names if each.endswith(_LOGS)]  # whose databases may stay open
-        if not (page.effects or page.has_appended or logs or sets_up):  # they are all caches
-            return b""
-        for log in logs:
-            names[log.removesuffix(next(filter(log.endswith, _LOGS)))] = None
-            names |= {ADDED.encode(): None} if page.effects else {}
-        for folder in [] if sets_up else [each.rpartition(b"/")[0] for each in names]:
-            while folder and (below := folder + b"/") not in names:
-                names[below], folder = None, folder.rpartition(b"/")[0]
-        if changed.size > len(changed.text) or len(names) * len(UNSEEN_FILES) > MOST_WROTE:
-            names = {each: None for each in (b"", ADDED.encode()) if not each or each in names}
-        if page.has_sent and not sets_up:
-            names |= dict.fromkeys((SERVERS.encode(), ADDED.encode()))
-        if page.has_appended and page.effects:
-            names[ADDED.encode()] = None
-        if is_repeatable:
-            names.pop(ADDED.encode(), None)
+        listed, is_cut = dict.fromkeys(changed.listed()), changed.size > len(changed.text)
         changed.size = 0
-        return b"".join(map(path_digest, names))
+        names = [each for each in listed if each[:1] not in _SIGNS and (each or not sets_up)]
+        signed = {sign: {e[1:] for e in listed if e[:1] == sign} for sign in _SIGNS}
+        logs = [each for each in names if each.endswith(_LOGS)]  # whose databases may stay open
+        databases = [each.removesuffix(next(filter(each.endswith, _LOGS))) for each in logs]
+        if not (page.effects or page.has_appended or logs or sets_up):
+            names = list(filter(self._is_in_cache, names))
+        if sets_up:
+            return _packed([*names, *databases], signed[CLEARED], is_cut)
+        added = signed[ADDED].copy()
+        if signed[ALTERED]:  # what it has read first may have been carried over
+            added |= signed[ALTERED].intersection(page.read.listed())
+        added.update(databases if page.effects else ())
+        added.update([b""] if is_cut and (page.has_appended or page.has_sent) else ())
+        names += [SERVERS.encode()] * (b"" in added)
+        names = [each for name in (*names, *databases) for each in with_folders(name)]
+        names += (taken_from(e.rpartition(b"/")[0]) for e in signed[CLEARED] if e[:1] == b"/")
+        return _packed(names, set() if is_repeatable else added, is_cut)
+
+    def _is_in_cache(self, path: bytes) -> bool:
+        """It marks no task, but a script may keep its output there."""
+        line = f"\n{os.fsdecode(path)}\n"
+        return path.startswith(self._cache_folders) and not any(e in line for e in self._free)
 
     def clear_stand_ins(self) -> bool:
         """Deletes those that hide real files. False if others are left, so the process must go.
@@ -256,10 +274,18 @@ class Effects:
                 if not _is_guarded.get():  # a session has the address in its request
                     host = getattr(sender, "host", None) or urlsplit(str(args and args[0])).hostname
                     writes.note_changed(service(host))
+                    writes.note_changed(writes.ADDED)
                 claims.note_request(sender, str(method).upper(), args[0] if args else "?")
             return send(sender, method, *args, **kwargs)
 
         setattr(getattr(module, kind), name, note_and_send)
+
+
+def _packed(names: list[bytes], added: set[bytes], is_cut: bool) -> bytes:
+    wrote = b"".join([*map(path_digest, dict.fromkeys(names)), *map(addition, sorted(added))])
+    if is_cut or len(wrote) > MOST_WROTE:
+        return path_digest(b"") + addition() * bool(added)
+    return wrote
 
 
 def _listed(*texts: str) -> bytes:

@@ -12,7 +12,7 @@ from slackwater.core.state.records import Task
 from slackwater.core.state.stored import Shelf
 from slackwater.protocol.base import Cause
 from slackwater.protocol.scripts import MOST_CHANGED
-from slackwater.protocol.tasks import ADDED, digests_in, path_digest, reaches
+from slackwater.protocol.tasks import addition, additions_in, digests_in, reaches
 
 _MEANWHILE = "it had changed files or objects that its tasks may have been writing"
 
@@ -27,13 +27,14 @@ class Resuming:
         self._durable.commit(Shelf.SCRIPT, key, replace(self._rows[key], **fields))
 
     def written(self, key: int) -> set[bytes]:
-        record = self._durable.named.records.get(key)
-        return record.written_since(self._rows[key].first_run) if record else set()
+        """By its latest run, and by those whose work stands."""
+        record, script = self._durable.named.records.get(key), self._rows[key]
+        return record.written_since(min(script.first_run, script.runs)) if record else set()
 
-    def undo(self, key: int, why: str, clears: bool = True) -> None:
+    def undo(self, key: int, why: str) -> None:
         """No work of its runs so far stands, nor any more of the present one's."""
         if (script := self._rows[key]).first_run <= script.runs:
-            fields = {"undone": why, "has_cleared": clears, "changed": b"", "removals": {}}
+            fields = {"undone": why, "changed": b"", "removals": {}}
             self._change(key, first_run=script.runs + 1, **fields)
 
     def changing(self, key: int, digests: bytes) -> None:
@@ -41,9 +42,16 @@ class Resuming:
         script = self._rows[key]
         changed = b"".join(dict.fromkeys(digests_in(script.changed + digests)))
         if len(changed) > MOST_CHANGED:
-            self.undo(key, _MEANWHILE, clears=False)
+            self.undo(key, _MEANWHILE)
         elif changed != script.changed and script.first_run <= script.runs:
             self._change(key, changed=changed)
+
+    def clearing(self, key: int, digests: bytes, added: bytes = b"") -> None:
+        """What there is no room for counts as never cleared."""
+        script = self._rows[key]
+        cleared = b"".join(dict.fromkeys(digests_in(script.cleared + digests)))[:MOST_CHANGED]
+        added = script.added if added in script.added else script.added + added
+        self._change(key, cleared=cleared, added=added if len(added) < MOST_CHANGED else addition())
 
     def note_once(self, key: int, name: str) -> None:
         if not self._rows[key].once:
@@ -53,14 +61,14 @@ class Resuming:
         """Comes between two runs. Gives the reason, if there may be no next."""
         script = self._rows[key]
         if script.removals or reaches(digests_in(script.changed), self.written(key)):
-            self.undo(key, _MEANWHILE, clears=bool(script.removals))
+            self.undo(key, _MEANWHILE)
         script = self._rows[key]
         if script.first_run <= script.runs:
             return ""
         if once := self._begun_once(key):
             harm = f"the `once` task {once}"
-        elif not script.has_cleared and (adder := self._adder(key)):
-            harm = f"the rows or requests of the task {adder}"
+        elif adder := self._adder(key):
+            harm = f"the rows or requests of {adder}, which the script was not seen to clear"
         else:
             return ""
         return (
@@ -70,15 +78,18 @@ class Resuming:
 
     def adds(self, key: int) -> bool:
         """Whether that task was seen to do what a repeat would add to."""
-        return path_digest(ADDED.encode()) in digests_in(self._cluster.wrote.get(key, b""))
+        return bool(additions_in(self._cluster.wrote.get(key, b"")))
 
     def _adder(self, key: int) -> str:
-        record = self._durable.named.records.get(key)
-        batches = record.batches.values() if record else ()
-        keys = (
-            each for named in batches for each in named.batch.keys if each in self._cluster.wrote
-        )
-        return next((self._cluster.tasks[each].name for each in keys if self.adds(each)), "")
+        """Something that has added to what the script does not clear."""
+        record, wrote = self._durable.named.records.get(key), self._cluster.wrote
+        cleared = set(digests_in(self._rows[key].cleared))
+        for named in record.batches.values() if record else ():
+            for each in filter(wrote.__contains__, named.batch.keys):
+                if any(map(cleared.isdisjoint, additions_in(wrote[each]))):
+                    return f"the task {self._cluster.tasks[each].name}"
+        is_left = any(map(cleared.isdisjoint, additions_in(self._rows[key].added)))
+        return "its earlier run" if is_left else ""
 
     def is_spent(self, task: Task) -> bool:
         """Whether it is marked `once`, and may have begun."""

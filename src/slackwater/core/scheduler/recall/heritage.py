@@ -4,7 +4,8 @@ from __future__ import annotations
 
 from array import array
 from bisect import bisect_right
-from collections.abc import Generator, Iterator
+from collections import Counter
+from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass, field
 from itertools import accumulate
 
@@ -13,16 +14,19 @@ from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.durable.named import NamedBatch
 from slackwater.core.scheduler.durable.resuming import Resuming
 from slackwater.core.scheduler.engine import Engine
+from slackwater.core.scheduler.tasks.traces import elders
+from slackwater.core.state.facts import Trace
 from slackwater.core.state.records import RUNNING, Result, Session, Task
 from slackwater.core.state.specs import Specs
 from slackwater.protocol.base import Cause, session_of
 from slackwater.protocol.clients import Submit
 from slackwater.protocol.recall import FORM_BYTES, MOST_RECORDED, Changed, Finding, Past
-from slackwater.protocol.tasks import digests_in, reaches
+from slackwater.protocol.tasks import addition, additions_in, before_additions, digests_in, reaches
 
 MOST_SAVED, LEAST_SAVED = 256 * MIB, 64 * KIB  # of what one fetches, in all and each
 # For which a task that was running when its script was lost may go on, before the next run begins.
-GRACE_SECONDS, ONCE_SECONDS = 10.0, 3_600.0
+# The second is for one that a new run would repeat a part of.
+GRACE_SECONDS, ACTING_SECONDS = 10.0, 3_600.0
 
 UNRECORDED = "it submitted tasks from another process, or more than the scheduler can keep track of"
 BY_SET_UP = "its plugin or its call of `run` changed what its tasks had written"
@@ -51,6 +55,8 @@ class Heritage:
     """The records of a script's tasks stay until it ends, so the usual rules decide what runs again
     when a later run wants them. The results that a lost run still needed are held until then."""
 
+    waiting: Callable[[], list[int]]  # see `Coordination.waiting`
+
     def __init__(self, engine: Engine, durable: Durable) -> None:
         self._cluster = engine.cluster
         self._engine = engine
@@ -60,10 +66,15 @@ class Heritage:
         self._holds = durable.holds
         self._indexes: dict[int, Index] = {}  # these are by script
         self._held: dict[int, dict[int, Result]] = {}
-        self._running: dict[Result, tuple[int, float]] = {}  # held, with its script and until when
+        self._lost: dict[int, int] = {}  # the run that those are from
+        self._running: dict[Result, tuple[int, float]] = {}  # held, with its script and since when
+        self._stuck: dict[int, float] = {}  # since when all of a script's have waited for others
+        self._acting: set[Task] = set()  # running, and known to have had an effect
+        self._stopped: dict[int, set[int]] = {}  # the keys of those whose time ran out, by script
         self._orphaned: set[tuple[int, str]] = set()  # those that then raised, with their scripts
         self._resuming = Resuming(engine.cluster, durable)
         engine.printing.heir, engine.keeping.set_up_wrote = self._heir, self._set_up_wrote
+        engine.keeping.on_acted = self._acted
 
     def _heir(self, key: int) -> Session | None:
         task = self._cluster.tasks.get(key)
@@ -95,7 +106,7 @@ class Heritage:
                 if its.once and not (its.alone or its.is_call):
                     self._resuming.note_once(script, name)
             if self.is_own(script, session):
-                self._resuming.undo(script, UNRECORDED, clears=False)
+                self._resuming.undo(script, UNRECORDED)
 
     def _restartable(self, session: Session) -> list[int]:
         """The scripts that it is a client of, or is in a task of."""
@@ -104,9 +115,29 @@ class Heritage:
 
     def _set_up_wrote(self, session: Session, wrote: bytes) -> None:
         for script in self._restartable(session):
-            changed, written = digests_in(wrote), self._resuming.written(script)
+            changed, written = digests_in(before_additions(wrote)), self._resuming.written(script)
             if self.is_own(script, session) and reaches(changed, written):
+                self._resuming.clearing(script, b"".join(e[0] for e in additions_in(wrote) if e))
                 self._resuming.undo(script, BY_SET_UP)
+
+    def _acted(self, task: Task) -> None:
+        for each in task, *elders(self._cluster, task):
+            if (named := self._named.batches.get(each.batch.key)) and named.script:
+                self._acting.add(each)
+                if each.key in self._stopped.get(named.script, ()):
+                    self._cut_short(named.script, each)
+
+    def _is_acting(self, script: int, task: Task) -> bool:
+        """A `once` task that is not on the script's record may be its child."""
+        has_acted = task in self._acting or self._cluster.traces.get(task.key, 0) & Trace.EFFECT
+        may_have = has_acted or self._scripts.all[script].once
+        return task.is_once or (bool(may_have) and not task.is_repeatable)
+
+    def _cut_short(self, script: int, task: Task) -> None:
+        """It can be neither taken over nor repeated."""
+        if script in self._scripts.live and not task.is_repeatable:
+            self._resuming.clearing(script, b"", addition())
+            self._resuming.undo(script, f"its task {task.name} was stopped after a side effect")
 
     def script_of(self, task: Task, session: Session) -> int:
         """That of which both are, or 0."""
@@ -119,6 +150,7 @@ class Heritage:
             if not self.is_own(script, session):
                 continue
             held, stored = self._held.setdefault(script, {}), self._scripts.all[script]
+            self._lost[script] = stored.runs
             if stored.code is not None or stored.runs > stored.restarts:
                 continue
             for named in record.batches.values():
@@ -134,8 +166,7 @@ class Heritage:
                 held[result.key] = result
                 self._lifecycle.hold(result)
                 if is_running:
-                    seconds = ONCE_SECONDS if task.is_once else GRACE_SECONDS
-                    self._running[result] = script, self._cluster.now + seconds
+                    self._running[result] = script, self._cluster.now
 
     def _standing(self, script: int, run: int) -> Iterator[tuple[NamedBatch, list[Entered]]]:
         """Each batch before this run, with those of its tasks that no run has dropped."""
@@ -154,6 +185,7 @@ class Heritage:
     def index(self, script: int, run: int) -> Generator[None, None, Index]:
         if (index := self._indexes.get(script)) and index.run == run:
             return index
+        self._stopped.pop(script, None)  # as they may now run again
         index = Index(run)
         for count, (named, tasks) in enumerate(self._standing(script, run)):
             for task, name, basis in tasks:
@@ -243,25 +275,51 @@ class Heritage:
             if has_room and record.saved + size <= MOST_SAVED and self._engine.saving.offer(result):
                 record.saved += size
 
-    def cycle(self) -> None:
-        for result, (script, until) in list(self._running.items()):
-            if result.task.state != RUNNING or self._cluster.now > until:
+    def _find_stuck(self) -> None:
+        """They may be waiting for their script, which waits for them."""
+        counts = Counter({e.task: its for e, (its, _) in self._running.items()}.values())
+        waiting, rows = self.waiting() if counts else [], self._scripts.all
+        self._stuck = {
+            script: self._stuck.get(script, self._cluster.now)
+            for script, count in counts.items()
+            if script in rows and sum(each in rows[script].clients for each in waiting) >= count
+        }
+
+    def _review_running(self) -> None:
+        self._acting = {each for each in self._acting if each.state == RUNNING}
+        self._find_stuck()
+        for result, (script, since) in list(self._running.items()):
+            task, is_live = result.task, script in self._scripts.live
+            is_acting = is_live and self._is_acting(script, task)
+            until = since + (ACTING_SECONDS if is_acting else GRACE_SECONDS)
+            until = min(until, self._stuck.get(script, until) + GRACE_SECONDS)
+            if task.state != RUNNING or self._cluster.now > until:
                 del self._running[result]
+                if task.state == RUNNING and is_live and not task.is_once:
+                    self._stopped.setdefault(script, set()).add(task.key)
+                    if is_acting:
+                        self._cut_short(script, task)
                 if result.error is not None:
                     self._orphaned.add((script, result.task.name))
                 if not result.ready and result.key in self._held.get(script, ()):
                     del self._held[script][result.key]
                     self._lifecycle.let_go(result)
+
+    def cycle(self) -> None:
+        self._review_running()
         for script in [each for each in self._named.records if each not in self._scripts.live]:
             self._let_go_of_all(script)
             self._indexes.pop(script, None)
+            self._stopped.pop(script, None)
             self._orphaned = {each for each in self._orphaned if each[0] != script}
             self._lifecycle.chores.start(self._named.let_go(self._named.records.pop(script)))
         for script in list(self._held):
             stored, lacks_room = self._scripts.all[script], self._engine.capacity.holds_any_back
-            if stored.runner and (lacks_room or stored.first_run >= stored.runs):
+            has_begun = stored.runner and stored.runs > self._lost[script]
+            if has_begun and (lacks_room or stored.first_run >= stored.runs):
                 self._let_go_of_all(script)
 
     def _let_go_of_all(self, script: int) -> None:
+        self._lost.pop(script, None)
         for result in self._held.pop(script, {}).values():
             self._lifecycle.let_go(result)

@@ -67,9 +67,12 @@ class Scripts:
                 self._check_runner(key, runner)
                 self.drivers.change(key, code=code)
                 self.drivers.stop_clock(key, seconds)
-            case steps.Undone(key, runner, why, clears):
+            case steps.Undone(key, runner, why):
                 self._check_runner(key, runner)
-                self.drivers.resuming.undo(key, why, clears)
+                self.drivers.resuming.undo(key, why)
+            case steps.Clearing(key, runner, digests, added):
+                self._check_runner(key, runner)
+                self.drivers.resuming.clearing(key, digests, added)
             case steps.Changing(key, runner, digests):
                 self._check_runner(key, runner)
                 self.drivers.resuming.changing(key, digests)

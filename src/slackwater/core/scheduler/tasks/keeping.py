@@ -21,16 +21,15 @@ from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts, Trace
 from slackwater.core.state.records import RUNNING, Result, Session, Task
 from slackwater.protocol.tasks import (
-    ADDED,
     MOST_WROTE,
     UNSEEN_FILES,
     ChildActed,
     Done,
     Erred,
-    path_digest,
+    addition,
 )
 
-_ANYTHING = UNSEEN_FILES + path_digest(ADDED.encode())
+_ANYTHING = UNSEEN_FILES + addition()
 
 
 class Keeping:
@@ -49,6 +48,7 @@ class Keeping:
         self.precedence = Precedence(cluster, facts)
         self._missed: list[Done] = []
         self.set_up_wrote: Callable[[Session, bytes], None] = lambda *_: None  # see Heritage
+        self.on_acted: Callable[[Task], None] = lambda _: None  # likewise
 
     def keep(self, task: Task, done: Done) -> None:
         """Its checksum has just been accepted. Past ALWAYS_KEPT_BYTES, an unmarked one is kept
@@ -93,6 +93,12 @@ class Keeping:
         elif task.has_effect and done.data is None:  # a second run, so the first was never saved
             self._save_again(task)
         return is_marked
+
+    def acted(self, key: int) -> None:
+        """It has yet to end."""
+        if task := self._cluster.tasks.get(key):
+            self._pass_up(task, Trace.EFFECT)
+            self.on_acted(task)
 
     def erred(self, task: Task, erred: Erred) -> None:
         """Its elders may go on without it."""

@@ -66,7 +66,7 @@ class Process(Account):
     claim: Task | None = None  # which waits for it to be idle
     # Its task.
     task: Task | None = None
-    ousted: Task | None = None  # which was to start again when this was ended for memory
+    ousted: Task | None = None  # when this was ended for memory, or as that was unwanted
     suit: int = 0  # of the offers that it may go on to
     card: int = 0  # unless the task was dealt
     started: float = 0.0

@@ -86,13 +86,21 @@ const char *in_replay(int folder, const char *path, enum use use, char *own) {
     return errno = saved, path;
 }
 
+/* For a folder or a link, which can't be made where one is. So it may be a marker. */
+const char *made_anew(int folder, const char *path, char *own) {
+    struct stat status;
+    int saved = errno;
+    if (!syscall(SYS_newfstatat, folder, path, &status, AT_SYMLINK_NOFOLLOW)) page->passed_guard |= MAYBE_GUARD;
+    return errno = saved, in_replay(folder, path, MAKING, own);
+}
+
 /* Whether a replay opens it to make it afresh. */
 enum use use_of(int folder, const char *path, int flags) {
     struct stat status;
     if (!(flags & (O_CREAT | O_TRUNC))) return FINDING;
     int saved = errno, is_absent = syscall(SYS_newfstatat, folder, path, &status, 0);
     errno = saved;
-    if (!is_absent && flags & O_EXCL) page->passed_guard = 1;
+    if (!is_absent && flags & O_EXCL) page->passed_guard |= SURE_GUARD;
     return (is_absent ? flags & O_CREAT : S_ISREG(status.st_mode) && flags & (O_TRUNC | O_EXCL)) ? MAKING : FINDING;
 }
 
@@ -129,7 +137,7 @@ LOOKS(int, eaccess, AT_FDCWD, (const char *path, int mode), path, mode)
 LOOKS(int, euidaccess, AT_FDCWD, (const char *path, int mode), path, mode)
 LOOKS(int, faccessat, folder, (int folder, const char *path, int mode, int flags), folder, path, mode, flags)
 LOOKS(int, chdir, AT_FDCWD, (const char *path), path)
-LOOKS(DIR *, opendir, AT_FDCWD, (const char *path), note_look(READS, AT_FDCWD, path))
+LOOKS(DIR *, opendir, AT_FDCWD, (const char *path), note_listing(note_look(READS, AT_FDCWD, path)))
 LOOKS(ssize_t, readlink, AT_FDCWD, (const char *path, char *text, size_t size), path, text, size)
 LOOKS(ssize_t, listxattr, AT_FDCWD, (const char *path, char *names, size_t size), path, names, size)
 LOOKS(ssize_t, llistxattr, AT_FDCWD, (const char *path, char *names, size_t size), path, names, size)

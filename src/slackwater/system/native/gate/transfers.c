@@ -171,6 +171,7 @@ EXPORT ssize_t write(int file, const void *data, size_t size) {
 }
 EXPORT ssize_t pwrite(int file, const void *data, size_t size, off_t at) {
     if (fence_bytes(file, data, size, at)) return size;
+    note_transaction(file);
     struct writing plan = plan_write(file, size, 0);
     return TRANSFER(plan.piece, 1, noting_error(note_written(file, &plan, NEXT(pwrite)(file, data + done, part, at + done))));
 }
