@@ -1,6 +1,6 @@
 # A stopping worker gives up its last task's result while that is moving
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to saved state and rights
 - **Showed as:** After SIGTERM, a worker handed over a small result. Its `once` task then ended with
@@ -8,5 +8,5 @@ Status: open
   the result was lost with its machine. Without the small result, it stayed.
 - **Cause:** `Departure.has_served` fixes the bytes that count as progress at the first one that
   leaves, from what the worker holds then.
-- **Fix:** None yet. Each later result should add to them.
+- **Fix:** Every result that it has held since the signal counts, once.
 - **Test:** `tests/core/test_handover_of_a_late_result.py`

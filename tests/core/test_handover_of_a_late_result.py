@@ -1,13 +1,10 @@
 """A stopping worker waits for a result that came after it had begun to hand over."""
 
-import pytest
-
 from slackwater.config.limits import KIB, MIB
 from slackwater.core.worker import effects, events
 from tests.core.node import Node
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/stopping-worker-gives-up-a-late-result.md")
 def test_it_stays_while_the_bytes_of_a_later_and_larger_result_leave():
     node = Node()
     node.acquire(2 * KIB)

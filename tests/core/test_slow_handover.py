@@ -20,16 +20,3 @@ def test_it_stays_while_bytes_leave_but_not_for_a_transfer_that_keeps_failing():
     assert not leaves_within(200, rate=5 * KIB)
     assert leaves_within(200, rate=0)
     assert leaves_within(200, rate=100 * KIB)
-
-
-def test_a_result_that_it_gets_after_the_first_has_left_earns_time_too():
-    node = Node()
-    node.acquire(KIB)
-    node.tell(events.Signal.TERMINATED)
-    node.tell(events.Rates(0.0, 0.0, 1 << 40, served=KIB))
-    assert node.acquire(MIB)
-    for elapsed in range(10, 200, 10):
-        node.wait(10)
-        node.finish_writes()
-        node.tell(events.Rates(0.0, 0.0, 1 << 40, served=5 * KIB * elapsed))
-    assert not node.take(effects.Exit)
