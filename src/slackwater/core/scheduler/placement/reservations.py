@@ -56,17 +56,15 @@ def _class_of(amount: float) -> int:
     return max(math.frexp(amount)[1], LEAST_CLASS)
 
 
-def _taken(task: Task, name: str, worker: Worker) -> float:
-    """One that has seceded keeps all but its slots, which its children may need."""
-    has_left = name == SLOTS and task.key in worker.seceded
-    return 0.0 if has_left else _amount(task, name)
+def _taken(task: Task, name: str, worker: Worker, for_rank: bool) -> float:
+    """One that has seceded keeps all but its slots, which its children may need.
 
-
-def _amount(task: Task, name: str) -> float:
-    """A rank can't wait for a device as other tasks do, so 0.6 takes all of one, and 0.4 half."""
+    A rank can't wait for a device as other tasks do, so for it 0.6 takes all of one, and 0.4 half.
+    """
     amount = resources_of(task).get(name, 0.0)
-    is_part = name == GPUS and 0 < amount < 1 and task.in_gang
-    return 1 / math.floor(1 / amount + ROUNDING) if is_part else amount
+    if for_rank and name == GPUS and 0 < amount < 1:
+        return 1 / math.floor(1 / amount + ROUNDING)
+    return 0.0 if name == SLOTS and task.key in worker.seceded else amount
 
 
 def _offer(worker: Worker) -> tuple[str, str]:
@@ -154,10 +152,9 @@ class Reservations:
         strays = filter(None, (each.task for each in worker.strays.values()))
         others = [*self._by_worker.get(worker, ()), *strays, *beside]
         return all(
-            (_amount(task, name) if others else amount)
-            + sum(_taken(other, name, worker) for other in others)
+            sum(_taken(each, name, worker, task.in_gang and bool(others)) for each in (task, *others))
             <= worker.resources.get(name, 0.0) * (1 + ROUNDING)
-            for name, amount in resources_of(task).items()
+            for name in resources_of(task)
         )
 
     def book(self, task: Task, worker: Worker) -> None:
