@@ -1,11 +1,8 @@
 """A gang's ranks start together, even where other tasks have left the devices unequal room."""
 
-import pytest
-
 from slackwater import Client, Event, LocalCluster
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/gang-beside-parts-of-gpus-starts-apart.md")
 def test_no_rank_starts_while_another_has_no_room_on_a_device():
     def hold(name):
         Event(f"{name} began").set()

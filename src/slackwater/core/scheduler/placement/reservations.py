@@ -152,7 +152,10 @@ class Reservations:
         strays = filter(None, (each.task for each in worker.strays.values()))
         others = [*self._by_worker.get(worker, ()), *strays, *beside]
         return all(
-            sum(_taken(each, name, worker, task.in_gang and bool(others)) for each in (task, *others))
+            sum(
+                _taken(each, name, worker, task.in_gang and bool(others))
+                for each in (task, *others)
+            )
             <= worker.resources.get(name, 0.0) * (1 + ROUNDING)
             for name in resources_of(task)
         )
