@@ -33,7 +33,6 @@ from slackwater.system.versions import (
 
 # What a task writes is for the tasks after it, on any worker. So its time gets these nanoseconds.
 _MARK, _MILLISECOND = 577_219, 10**6
-_TICK = 0.01  # seconds by which a file's time may lag
 _CHANGED = (
     "{} has changed since this task was submitted, and this worker has no copy of it from then. "
     "Submit the job again. To edit a module while its job waits, upload it"
@@ -86,6 +85,8 @@ class OnDisk:
             if is_other or is_unknown:
                 self._until = -inf
                 return False
+            if not (is_same or earlier):  # only its times have changed
+                self._own[path] = loaded._replace(version=version_of(status), changed=changed)
         self._copies.note_current(tuple(current), now)
         return True
 
@@ -98,10 +99,12 @@ class OnDisk:
         self._submitted = inf
 
     def _mark(self, place: str) -> None:
+        """Not a file whose time the task has set or kept, as a copy's may be."""
+        began = writes.page.began if writes.page else 0
         for path in (each for each in code_paths(place) if each.endswith(".py")):
             with suppress(OSError), writes.exempt():
                 made = (status := os.stat(path)).st_mtime_ns
-                if path == place or _monotonic(status.st_ctime_ns) > self._submitted - _TICK:
+                if made >= began:
                     os.utime(path, ns=(status.st_atime_ns, made - made % _MILLISECOND + _MARK))
 
     def is_source(self, path: str) -> bool:
@@ -150,11 +153,22 @@ class OnDisk:
         return not (is_installed(path) or path.startswith(self._uploads))
 
     def _note_archive(self, path: str, top: str) -> None:
-        if path not in self._loaded.get(top, ()) and (status := status_of(path)):
-            loaded = _Loaded(path, xxh3_64_intdigest(read(path)), version_of(status), 0)
-            self._loaded.setdefault(top, {})[path] = self._own[path] = loaded
-            self._until = min(self._until, time.monotonic())
-            self.on_import(top)
+        """No copy of one is imported from, so a task that would need that fails."""
+        if (status := status_of(path)) is None:
+            return
+        known = self._own.get(path)
+        if path in self._loaded.get(top, ()) and (not known or known.version == version_of(status)):
+            return
+        now, changed, source = time.time_ns(), last_change(path, status), read(path)
+        earlier = self._earlier(path, status, changed)
+        if earlier != source if earlier else earlier == b"" and self._may_be_mixed(path, source):
+            raise RuntimeError(_CHANGED.format(path))
+        self._copies.add(path, changed, source, now)
+        loaded = _Loaded(path, xxh3_64_intdigest(source), version_of(status), changed)
+        self._loaded.setdefault(top, {}).setdefault(path, loaded)
+        self._own.setdefault(path, loaded)
+        self._until = min(self._until, time.monotonic())
+        self.on_import(top)
 
     def _note(self, loader: Any, may_be_earlier: bool) -> bytes | None:
         """Returns the source that is to run, unless that is the file's."""
@@ -201,9 +215,11 @@ class OnDisk:
 
 
 def _is_tasks_work(path: str, status: os.stat_result) -> bool:
+    if status.st_mtime_ns % _MILLISECOND == _MARK:
+        return True
     changed = map(os.fsdecode, writes.page.changed.listed() if writes.page else ())
     places = {each for at in (path, os.path.realpath(path)) for each in (at, *folders_above(at))}
-    return status.st_mtime_ns % _MILLISECOND == _MARK or not places.isdisjoint(changed)
+    return not places.isdisjoint(changed)
 
 
 def _is_import(loader: Any) -> bool:
