@@ -16,7 +16,7 @@ from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.exchanges.switch import runs_exchanges
 from slackwater.dask_compat.writing import arrays
 from slackwater.dask_compat.writing.drafts import is_disk
-from slackwater.dask_compat.writing.inputs import Inputs, Place, reads_table, zarr_place
+from slackwater.dask_compat.writing.inputs import Database, Inputs, Place, reads_table, zarr_place
 from slackwater.dask_compat.writing.servers import (
     check_is_the_tasks_store,
     is_one_database,
@@ -132,11 +132,13 @@ def _check_clearing(cleared: Place, sources: list[Any]) -> None:
         _finish(inputs.futures)
 
 
-def before_table(frame: Any, uri: str, schema: str | None, table: str) -> None:
+def before_table(frame: Any, written: Database, schema: str | None, table: str) -> None:
     """Before `to_sql` replaces it."""
     inputs = Inputs([frame.expr])
-    for query, its_uri in inputs.queries:
-        if is_one_database(uri, its_uri) and reads_table(query, its_uri, uri, schema, table):
+    for query, read in inputs.queries:
+        if is_one_database(written.uri, read.uri) and reads_table(
+            query, read, written, schema, table
+        ):
             raise ValueError(
                 f"Cannot replace a table that you are reading from in the same task graph: that "
                 f"would empty {table!r} before it is read. Write to another table"

@@ -6,7 +6,7 @@ import os
 import re
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from dask._expr import Expr
@@ -26,12 +26,17 @@ _PLAIN = frozenset({str, bytes, int, float, bool, type(None)})
 _PARQUET = "dask.dataframe.dask_expr.io.parquet"
 
 
+class Database(NamedTuple):
+    uri: str
+    options: dict[str, Any] | None  # for its engine. None if they are out of sight
+
+
 class Inputs:
     """Of expressions, collections and xarray's lazy arrays."""
 
     def __init__(self, sources: Iterable[Any]) -> None:
         self.files: list[Place] = []
-        self.queries: list[tuple[Any, str]] = []  # each with its database's URL
+        self.queries: list[tuple[Any, Database]] = []
         self.futures: list[Any] = []  # whose tasks are out of sight
         self._seen: dict[int, Any] = {}  # keeps their ids taken
         self._unseen = list(sources)
@@ -114,7 +119,8 @@ class Inputs:
                     disk = filesystem("file")
                     self.files += ((disk, each[0]) for each in _nested(args[0], _is_part))
                 case "dask.dataframe.io.sql._read_sql_chunk":
-                    self.queries.append((args[0], args[1]))
+                    is_plain = all(isinstance(each, str) or each in ({}, None) for each in args[3:])
+                    self.queries.append((args[0], Database(args[1], {} if is_plain else None)))
                 case _ if reader is np.load and args and isinstance(args[0], str):
                     self.files.append((filesystem("file"), args[0]))
         return [function, *args]
@@ -152,14 +158,16 @@ def _place_of_fragment(wrapper: Any) -> Place:
     return ArrowFSWrapper(wrapper.fragment.filesystem), wrapper.fragment.path
 
 
-def reads_table(query: Any, its_uri: str, uri: str, schema: str | None, table: str) -> bool:
-    """Both URIs name one database. SQL as text may read any table that it has as a word."""
+def reads_table(
+    query: Any, read: Database, written: Database, schema: str | None, table: str
+) -> bool:
+    """Both are one database. SQL as text may read any table that it has as a word."""
     import sqlalchemy as sa
 
     word = re.compile(rf"(?<!\w){re.escape(table)}(?!\w)", re.IGNORECASE)
     for each in sa.sql.visitors.iterate(query):
         if isinstance(each, sa.TableClause) and each.name.lower() == table.lower():
-            both = schema or _schema_of(uri, table), each.schema or _schema_of(its_uri, each.name)
+            both = schema or _schema_of(written, table), each.schema or _schema_of(read, each.name)
             if None in both or both[0] == both[1]:
                 return True
         elif isinstance(each, sa.TextClause) and word.search(each.text):
@@ -167,13 +175,18 @@ def reads_table(query: Any, its_uri: str, uri: str, schema: str | None, table: s
     return False
 
 
-def _schema_of(uri: str, table: str) -> str | None:
-    """The one that a bare name stands for, or None if that is a later one on the search path."""
+def _schema_of(database: Database, table: str) -> str | None:
+    """The one that a bare name stands for, or None if it may be any on the search path."""
     import sqlalchemy as sa
 
-    with sa.create_engine(uri, poolclass=sa.NullPool).connect() as connection:
-        default = (tables := sa.inspect(connection)).default_schema_name
+    if database.options is None:
+        return None
+    engine = sa.create_engine(database.uri, **database.options)
+    try:
+        default = (tables := sa.inspect(engine)).default_schema_name
         return default if tables.has_table(table, default) or not tables.has_table(table) else None
+    finally:
+        engine.dispose()
 
 
 def zarr_place(store: Any, inner: str | None = None, options: Any = None) -> Place | None:

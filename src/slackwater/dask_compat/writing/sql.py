@@ -16,6 +16,7 @@ from slackwater.dask_compat.exchanges.switch import declaring, is_on
 from slackwater.dask_compat.marks import Mark, current_mark
 from slackwater.dask_compat.relative_paths import sql_url
 from slackwater.dask_compat.writing import clearing, jobs
+from slackwater.dask_compat.writing.inputs import Database
 from slackwater.dask_compat.writing.jobs import call
 from slackwater.serialization.meanings import meaning_of
 from slackwater.system import writes
@@ -78,7 +79,8 @@ def _to_sql(original: Any, /, *args: Any, **kwargs: Any) -> Any:
     options = bound.arguments
     frame, uri, computes, is_parallel = map(options.pop, ("df", "uri", "compute", "parallel"))
     if options["if_exists"] in ("replace", "delete_rows") and isinstance(uri, str) and is_on():
-        clearing.before_table(frame, uri, options["schema"], options["name"])
+        written = Database(uri, options["engine_kwargs"] or {})
+        clearing.before_table(frame, written, options["schema"], options["name"])
     is_known = isinstance(uri, str) and uri.split(":")[0].split("+")[0] in _TRANSACTIONAL
     if not (is_known and is_on()) or current_mark() is Mark.ONCE:
         return original(*args, **kwargs)
