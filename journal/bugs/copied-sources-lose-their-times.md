@@ -1,6 +1,6 @@
 # A `.py` file that a task copies loses its time
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the watch on modules and side effects
 - **Showed as:** `shutil.copy2` in a task gave the copy another time than its source, so a sync that compares times copied every file each time. The last release does not.

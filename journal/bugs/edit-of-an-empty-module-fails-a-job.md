@@ -1,6 +1,6 @@
 # An edit of an empty module fails a job that waits
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the watch on modules and side effects
 - **Showed as:** A line was added to an empty `__init__.py`, and an earlier job failed for lack of a copy that its worker had. The last release ran it.

@@ -1,6 +1,6 @@
 # Modules that tasks generate slow every later task
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the watch on modules and side effects
 - **Showed as:** 900 tasks that each wrote and imported a module took 28 s, against 2 s on the last release. A trivial task then took 43 ms, against 6.

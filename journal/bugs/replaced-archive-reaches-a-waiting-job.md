@@ -1,6 +1,6 @@
 # An archive that is replaced reaches a job that waits
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the watch on modules and side effects
 - **Showed as:** A zip file on the import path was replaced after a submission, and the job ran the new code with no error. The last release ran the old.

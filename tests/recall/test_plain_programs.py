@@ -19,7 +19,6 @@ from .test_old_answers import bug, desk, idle, is_told  # noqa: F401
 from .test_restarts import night, shared_fleet  # noqa: F401
 
 
-@bug("copied-sources-lose-their-times")
 def test_a_source_file_that_a_task_copies_keeps_its_time(desk):  # noqa: F811
     (source := desk.data / "a.py").write_text("")
     os.utime(source, (10**9, 10**9))
@@ -27,7 +26,6 @@ def test_a_source_file_that_a_task_copies_keeps_its_time(desk):  # noqa: F811
     assert copy.stat().st_mtime_ns == source.stat().st_mtime_ns
 
 
-@bug("replaced-archive-reaches-a-waiting-job")
 def test_an_archive_that_is_replaced_does_not_reach_a_job_that_waits(idle):  # noqa: F811
     def deploy(rate):
         with zipfile.ZipFile(idle.modules / "rules.zip", "w") as file:
@@ -45,7 +43,6 @@ def test_an_archive_that_is_replaced_does_not_reach_a_job_that_waits(idle):  # n
     assert is_told(job) or job.result() == 1
 
 
-@bug("generated-modules-slow-later-tasks")
 def test_a_module_that_a_task_wrote_is_not_read_again_for_each_later_task(desk):  # noqa: F811
     def generate(path):
         path.write_text("RATE = 1")
@@ -93,7 +90,6 @@ def test_a_task_imports_what_the_one_before_it_wrote_though_a_job_before_did(des
         assert desk.client.compute(dask.delayed(use)(written)).result() == rate
 
 
-@bug("edit-of-an-empty-module-fails-a-job")
 def test_a_job_that_waits_runs_a_module_that_was_empty(desk):  # noqa: F811
     def rate(_):
         return getattr(__import__("old_rates"), "RATE", 1)

@@ -74,7 +74,7 @@ class Copies:
             later = (read(each) for each in lists if os.stat(each).st_mtime_ns >= then)
             is_listed = any(os.fsencode(copy) in each.split(b"\0") for each in later)
             if is_listed or os.stat(copy).st_mtime_ns >= then:
-                return read(copy)
+                return read(copy) if os.stat(copy).st_size else b"\n"  # which runs the same
         return b""
 
     def has_other_than(self, path: str, source: bytes, then: int) -> bool:
