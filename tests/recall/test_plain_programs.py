@@ -104,7 +104,6 @@ def test_a_job_that_waits_runs_a_module_that_was_empty(desk):  # noqa: F811
     assert not is_told(job) and (job.result(), later.result()) == (1, 22)
 
 
-@bug("own-query-breaks-a-transaction")
 def test_a_task_sets_its_isolation_in_the_statement_that_reads(desk):  # noqa: F811
     def read(uri):
         text = sa.text("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT abs(-1)")

@@ -64,6 +64,8 @@ class Databases:
         if link.dialect != "postgresql" or "(" not in text or link.new_cursor is None:
             return False
         if (called := calls_in(text, link.dialect)) and link.server not in self._volatile:
+            if ";" in text.rstrip("; \n"):  # its first statement may have to come before any query
+                return True
             self._volatile[link.server] = {each.lower() for each in link.column(_VOLATILE)}
         return not called.isdisjoint(self._volatile.get(link.server, ()))
 
