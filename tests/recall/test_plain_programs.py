@@ -115,7 +115,6 @@ def test_a_task_sets_its_isolation_in_the_statement_that_reads(desk):  # noqa: F
         assert job.exception() is None and job.result() == 1
 
 
-@bug("reading-through-httpx-fails-a-restart")
 def test_a_script_that_only_gets_pages_through_httpx_resumes(night, tmp_path):  # noqa: F811
     pytest.importorskip("httpx")
     (tmp_path / "page").write_text("1")

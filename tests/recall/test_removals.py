@@ -106,6 +106,7 @@ def test_so_is_that_of_its_own_file_which_a_task_has_filled(night, tmp_path):  #
 UNCLEAR = {
     "program": "subprocess.run([sys.executable, '-c', CONNECT])",
     "request": "HTTPConnection('127.0.0.1', 1).putrequest('POST', '/')",
+    "httpx": "__import__('httpcore').Request('POST', 'http://127.0.0.1:1')",
     "native": "ctypes.CDLL(None).connect(socket.socket().detach(), b'\\2' + bytes(15), 16)",
     "append": "append(FOLDER / 'rows', 'end')",
     "queue": "slackwater.Queue(str(FOLDER)).get()",
@@ -114,6 +115,8 @@ UNCLEAR = {
 
 @pytest.mark.parametrize("change", UNCLEAR.values(), ids=UNCLEAR)
 def test_a_change_that_may_clear_nothing_is_no_cause_to_add_rows_again(night, change):  # noqa: F811
+    if "httpcore" in change:
+        pytest.importorskip("httpcore")
     runs = night(
         f"""
         import ctypes, socket, subprocess

@@ -73,6 +73,10 @@ def _watch_requests(module: Any) -> None:
     module.HTTPConnection.putrequest = tell_and_send
 
 
+def _may_change_servers(*_: object) -> None:
+    tell_driver(UNCLEAR, SERVERS)
+
+
 def _exempt_logs(module: Any) -> None:
     for name in "__init__", "handle":
         setattr(module.FileHandler, name, writes.exempt()(getattr(module.FileHandler, name)))
@@ -84,6 +88,6 @@ def watch() -> None:
     )
     _Buckets(unfenced)
     _Databases(unfenced)
-    sockets.watch(lambda _: tell_driver(UNCLEAR, SERVERS))
+    sockets.watch(_may_change_servers, _may_change_servers)
     after_import("http.client", _watch_requests, needed_by="http.client")
     after_import("logging", _exempt_logs, needed_by="logging")

@@ -12,12 +12,24 @@ from slackwater.system.imports import after_import
 
 _PLUMBING = "socket", "ssl", "asyncio", "selectors"
 # Their requests are seen from above, or go to the cluster.
-_READ = "http", "urllib3", "aiohttp", "aiohappyeyeballs", "slackwater"
+_READ = "http", "urllib3", "aiohttp", "aiohappyeyeballs", "httpcore", "slackwater"
 
 
-def watch(note: Callable[[int], object]) -> None:
-    """`note` gets each one's descriptor, before it connects."""
+def watch(note: Callable[[int], object], note_request: Callable[[], object]) -> None:
+    """`note` gets each one's descriptor, before it connects. The other hears of httpx's changes."""
     after_import("socket", partial(_install, note), needed_by="socket")
+    after_import("httpcore._models", partial(_watch_httpx, note_request), needed_by="httpcore")
+
+
+def _watch_httpx(note_request: Callable[[], object], module: Any) -> None:
+    make = module.Request.__init__
+
+    def make_and_note(request: Any, *args: Any, **kwargs: Any) -> None:
+        make(request, *args, **kwargs)
+        if request.method.upper() not in (b"GET", b"HEAD", b"OPTIONS", b"CONNECT"):
+            note_request()
+
+    module.Request.__init__ = make_and_note
 
 
 def _install(note: Callable[[int], object], module: Any) -> None:

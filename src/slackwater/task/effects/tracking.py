@@ -89,7 +89,7 @@ class Effects:
         self._databases = Databases(self)
         listings.install()
         log_files.install()
-        sockets.watch(_gate.slackwater_watch_socket)
+        sockets.watch(_gate.slackwater_watch_socket, partial(writes.note_changed, writes.ADDED))
         after_import(name := "fsspec.implementations.cache_metadata", self._watch_indexes, name)
         for module, names in _SENDERS.items():
             after_import(module, partial(self._watch, *names), needed_by=module)
