@@ -8,7 +8,6 @@ from slackwater import Event, Variable, get_client
 from tests.libraries.databases import execute, postgres
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/schema-check-ignores-engine-kwargs.md")
 def test_a_search_path_in_engine_kwargs_shows_a_jobs_own_input(default):
     with postgres() as blank:
         uri = blank.format("owner")
