@@ -1,7 +1,7 @@
 # Limits that stay
 
 The manual says less than the [four promises](../docs/reference/promises.md#the-promises) in the places below.
-Where a promise is simply not kept, that is a [known issue](../docs/known-issues.md), and is not here.
+Where a promise is simply not kept, that is a [known issue](../README.md#known-issues), and is not here.
 
 ## No design removes these
 

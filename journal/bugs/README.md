@@ -6,14 +6,50 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 Worst first.
 
-- [A restarted script repeats side effects for a file that it has not really changed](restarted-script-repeats-writers.md)
+- [A write that runs inside a failed job's task overwrites the rerun](write-inside-a-task-names-no-target.md)
+- [A killed run's request can arrive late through any client but s3fs's](killed-runs-request-through-arrow.md)
+- [A resumed script that reads how much is left takes finished tasks for the rest](resumed-script-counts-what-is-left.md)
+- [A script that starts over repeats files that its tasks name at random](starting-over-repeats-a-random-name.md)
+- [A restarted script's plugin clears its tasks' rows before the script is refused](plugin-clears-before-it-is-judged.md)
+- [A script that has ended runs again if its end was never reported](ended-script-runs-again.md)
+- [The guard's stop cuts short a write of a program that lacks the gate](unhooked-program-is-cut-short.md)
+- [Two old standbys believe an etcd that is as old, under a new name](two-old-folders-and-an-old-etcd.md)
+- [A folder that is rolled back unmarked can hide a later standby](unmarked-old-folder-hides-a-later-standby.md)
+- [Bits that flip in a page file change a paged task's memory](damaged-page-file-goes-unnoticed.md)
+- [A worker that first imports a module after an edit gives the new version to an older job](late-worker-imports-a-later-edit.md)
+- [The tasks that a task submits run a later edit of a module than it does](tasks-own-tasks-run-a-later-edit.md)
+- [A module that set-up imported from the workers' disk keeps its old version after `restart`](set-ups-module-keeps-its-old-version.md)
+- [A job runs the module that the job before it generated](job-keeps-the-last-jobs-generated-module.md)
+- [The cache misses a change to a package that is installed only on the workers](cache-misses-the-workers-own-packages.md)
+- [The cache keeps an answer for a bucket's folder that changed while its job waited](cache-keeps-an-object-that-came-and-went.md)
+- [Arrow's chunks can still differ from one machine's](arrow-chunks-still-differ.md)
+- [A restore revives a token that was ended after the backup](restore-revives-ended-token.md)
+- [A restore undoes `user set`](restore-undoes-user-set.md)
 - [Many threads whose page faults are not counted can pass a small cap](uncounted-threads-pass-the-cap.md)
-- [A group-by fails if one partition's groups take several times the cap](one-partitions-groups-must-fit.md)
-- [With a tied plugin, tasks that start tasks fail once every worker has one waiting](tied-plugin-fails-nested-tasks.md)
+- [`--max-slots` is passed while a worker is cut off](max-slots-is-passed-when-a-worker-is-cut-off.md)
+- [A machine with a very slow link is given up one worker at a time](slow-link-is-given-up-piecemeal.md)
+- [A machine that reaches the scheduler, but few peers, stalls every shuffle](half-cut-machine-stalls-shuffles.md)
+- [A shuffle piles up on the few machines that still reach a half-cut one](half-cut-machine-piles-up-a-shuffle.md)
+- [A hot table behind a slow link leaves the other machines idle](table-behind-a-slow-link.md)
+- [A running task stays on a machine that begins to crawl](crawling-machine-keeps-its-tasks.md)
+- [A machine with no route to the bucket still fails a job that uses Arrow's own S3 client](arrow-without-its-bucket.md)
+- [With two zones, losing the scheduler's zone kills the other's running tasks](losing-the-small-zone-kills-the-large-zones-tasks.md)
+- [Hot tables that don't fit together are loaded again for most tasks](several-hot-tables-are-reloaded.md)
+- [A star join reads its tables from disk for every partition](star-join-reloads-its-tables.md)
 - [With a tied plugin, a call waits for the running task, and two tasks that meet unseen never end](tied-plugin-holds-up-a-call.md)
+- [With a tied plugin, tasks that start tasks fail once every worker has one waiting](tied-plugin-fails-nested-tasks.md)
+- [With a tied plugin, a job that imports numba makes jobs with other variables fail](tied-plugin-refuses-a-second-job.md)
+- [A group-by fails if one partition's groups take several times the cap](one-partitions-groups-must-fit.md)
+- [A task beside its idle forks fails where it could be paged](idle-fork-is-not-paged.md)
 - [A small script can be killed for memory on a small, busy worker](script-is-refused-though-it-fits.md)
 - [Shuffles in a row fail under constant losses, with little disk and no store](shuffles-with-little-room-never-end.md)
 - [A loop of persists keeps every task, if the state folder has no room for its results](large-loop-keeps-every-task.md)
+- [A deployment fails a job's later import of a module that it left the same](redeploy-fails-an-unchanged-module.md)
+- [A task that a client holds may not write while its dropped parent runs](held-child-may-not-write.md)
+- [An overwrite raises the error of a persisted partition that it does not write](unused-partition-fails-an-overwrite.md)
+- [An actor can't import its job's packages in a call from outside that job](actor-loses-its-jobs-packages.md)
+- [An actor's thread has no default client between calls](actors-thread-has-no-client-between-calls.md)
+- [The first `user add` ends Optuna storages that were given an object](first-user-ends-a-running-study.md)
 - [Off Linux, a local scheduler refuses a dataframe that is already planned](laptop-refuses-a-planned-frame.md)
 - [A stored partition that is larger than the cap is loaded whole, and paged, by every task that takes it](stored-partition-is-paged-by-every-task.md)
 - [A large inventory takes more than one policy cycle](large-inventory-takes-cycles.md)
@@ -63,6 +99,15 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A result was given up after 30 s though its holder came back](absent-result-is-given-up.md)
 - [Workers flooded the name server while the scheduler was away](absent-scheduler-floods-dns.md)
 - [A scheduler that is away for 20 s makes healthy tasks return wrong totals, or repeat rows](absent-scheduler-spoils-tasks.md)
+- [A folder behind an access point could not be read](access-point-cannot-be-read.md)
+- [An actor forgot what it had added to its class](actor-forgets-its-class-attributes.md)
+- [An actor lost its client between calls](actor-loses-its-client.md)
+- [A call of another environment's actor hung](actor-of-another-environment-hangs.md)
+- [Beside a tied plugin, another task's crash ended an actor](actor-shares-a-tied-plugins-process.md)
+- [An actor that changed a setting refused other callers](actor-with-a-setting-refuses-callers.md)
+- [A call of an actor overtook earlier ones](actors-call-overtakes-earlier-ones.md)
+- [An actor's method that raised `CancelledError` or `SystemExit` dropped the calls behind it](actors-cancelled-method-drops-later-calls.md)
+- [An actor's lock was released as its call ended](actors-lock-is-held-twice.md)
 - [With a store, one small published result keeps `adapt` from reaching zero](adapt-keeps-a-worker-for-a-published-mean.md)
 - [An adaptive cluster never grew for ranks](adapt-never-starts-ranks.md)
 - [`adapt` stopped growing while it retired a worker whose task had seceded](adapt-stops-growing.md)
@@ -72,23 +117,31 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A teardown beside an idle Unix socket gets an error, though it loses nothing](an-idle-unix-socket-gets-a-teardown-error.md)
 - [A teardown's upload hides an unknown server with the same port number](an-upload-hides-a-server-on-its-port.md)
 - [On Python 3.14, a script's annotated class came back with copies of its globals](annotated-classes-lose-their-globals-on-3-14.md)
+- [`to_hdf` raises under `repeatable` or `once`](annotated-to-hdf-raises.md)
 - [An annotation was lost between two rechunks](annotation-is-lost-between-two-rechunks.md)
+- [`dask.annotate` around `submit` and `map` was ignored](annotations-around-submit-are-dropped.md)
 - [Dask's writers that append repeated rows when their task ran again](appending-writers-repeat-rows.md)
+- [Appends of over 1 MiB tear each other](appends-are-made-in-pieces.md)
 - [Each task's copy of an argument deletes its files](argument-copies-delete-its-files.md)
 - [An argument that holds a future may share no objects with the call's other arguments](argument-with-a-future-shares-no-objects.md)
 - [One call's arguments were copied apart](arguments-are-copied-apart.md)
 - [Arrays that tasks add to a file of set-up are overwritten, once a task has read it or sought in it](arrays-after-a-read-are-overwritten.md)
 - [Parquet with an Arrow filesystem object takes a relative path from the worker's folder](arrow-filesystem-reads-workers-folder.md)
+- [Arrow's floats had other sums once they were stored or shuffled](arrow-floats-lose-their-chunks.md)
+- [Distinct rows of large Arrow integers depended on the cap](arrow-integers-past-a-float-are-distinct-by-batch.md)
+- [A large join on Arrow's integers lost 44% of its rows](arrow-keys-with-a-null-miss-each-other.md)
 - [An Arrow table that one task destroyed crashed the next](arrow-self-destruct-crashes-next-task.md)
 - [A heavy key that repeats Arrow's own text was not sliced](arrow-text-is-not-sliced.md)
 - [An output with over 2 GiB of Arrow text could not be joined](arrow-text-overflows-its-offsets.md)
 - [A free lock that set-up made says that it is held](asking-takes-a-shared-lock.md)
+- [An actor's `async` methods lost their background work](async-actor-loses-its-loop.md)
 - [`client.datasets[name] = value` publishes nothing with an asynchronous client](async-datasets-store-nothing.md)
 - [An `async` plugin's tasks and connections end with its set-up](async-plugin-loses-its-loop.md)
 - [An asynchronous client's first task could run with NumPy options that the script had left](asynchronous-clients-first-task-has-old-options.md)
 - [The audit counted a process twice while it started a program](audit-counts-a-starting-program-twice.md)
 - [A child that outlived its task read other users' results](background-child-sees-other-results.md)
 - [The documented commands can make a backup without the work, or restore nothing](backup-commands-copy-the-wrong-thing.md)
+- [`backup` hung on a failing state disk](backup-hangs-on-a-failing-disk.md)
 - [A restored backup ran `once` tasks a second time](backup-repeats-a-once-task.md)
 - [A bag's `frequencies`, `distinct` and `groupby` count NaN once for each partition or item](bag-counts-each-nan-apart.md)
 - [A delayed iterator that a bag's function took as an argument was listed](bag-drains-its-arguments.md)
@@ -106,6 +159,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [More of a user's functions ran at once than there were slots](blocked-borrowers-pass-the-slots.md)
 - [On starved cores, one thread with no counter can pass the slack](blocked-thread-outruns-the-guard.md)
 - [`text_blocks_to_pandas` failed if it was given bytes](blocks-of-text-in-memory-fail.md)
+- [Tasks with a resource wait for a long task's end, while another worker is idle](booked-tasks-wait-beside-an-idle-worker.md)
 - [A chain of brief tasks gets a fraction of its share](brief-chain-waits.md)
 - [A stopping worker gives up its results at the first failed write](brief-disk-fault-abandons-save.md)
 - [A moment's loss of capacity fails an exchange at once](brief-shortage-fails-exchange.md)
@@ -114,14 +168,26 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A client whose own code kept the GIL lost its futures](busy-client-is-taken-for-gone.md)
 - [A holder that kept the GIL for 30 s failed those who waited](busy-holder-fails-waiters.md)
 - [A new scheduler that is never idle keeps no room for a full disk](busy-journal-has-no-ballast.md)
+- [A busy worker keeps its freed disk, and its neighbour runs out](busy-worker-keeps-freed-disk.md)
 - [Rows that tasks write to set-up's C stream are lost](c-stream-is-never-flushed.md)
 - [A cached step of a dataframe changed the order of rows](cache-changes-the-order-of-rows.md)
+- [The cache gave the answer of another upload](cache-gives-another-uploads-answer.md)
+- [After a takeover, the cache found results whose files had been deleted](cache-hits-deleted-results-after-a-restart.md)
+- [The cache keeps an answer whose set-up or object changed after it was named](cache-keeps-what-changed-after-its-name.md)
+- [The cache missed a file that `run` or a plugin had loaded](cache-misses-a-file-that-set-up-loads.md)
+- [The cache missed a change to a file that a reader fetched from a web server](cache-misses-a-readers-web-file.md)
 - [A cached task kept its answer when the object at its URL was replaced](cache-misses-a-replaced-object.md)
+- [The cache missed edits to a namespace package, and a package that was installed again](cache-misses-edited-code.md)
+- [The cache gave an old answer when it had not found a task's file](cache-misses-paths-that-it-cannot-find.md)
+- [The cache misses failed imports, C libraries, archives and some web pages](cache-misses-some-looks.md)
+- [The cache missed two inputs that had traded places](cache-misses-swapped-inputs.md)
+- [The cache misses what a process has kept from an earlier task](cache-misses-what-a-process-has-kept.md)
 - [A single CSV behind a cache lost rows](cached-csv-loses-rows.md)
 - [A task's writes to set-up's HDF5 file are lost](cached-hdf5-writes-are-lost.md)
 - [A cached `read_json` read every file again when one had changed](cached-json-is-all-read-again.md)
 - [A model that tasks had cached got no holder, and half of the slots stayed idle](cached-model-gets-no-holder.md)
 - [A read through a cache gave rows from before the script's own write](cached-read-misses-own-write.md)
+- [A writer under `cache` and `repeatable` cleared its folder, and wrote nothing](cached-repeatable-writer-writes-nothing.md)
 - [A done-callback that waits on `get_executor()` stops every callback of its client](callback-on-executor-deadlocks.md)
 - [Cancelling a new collection destroyed the persisted one that it passed on](cancel-destroys-the-input.md)
 - [Cancelling a frame that was persisted twice leaves the first `persist` running](cancel-leaves-first-persist-running.md)
@@ -142,10 +208,12 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A cancelled `await queue.get()` reordered a queue](cancelled-get-reorders-a-queue.md)
 - [A task that was cancelled after it had failed runs when its input is retried](cancelled-task-runs-after-a-retry.md)
 - [A cancelled task's thread took a value from a queue](cancelled-tasks-thread-takes-value.md)
+- [Times compared with a category of texts depend on the cap](categories-compared-with-times-depend-on-the-cap.md)
 - [A chain loses its slot if it is counted between two steps](chain-loses-its-slot-between-steps.md)
 - [A task's change to `__registry__` is lost with no error](change-to-specially-named-data-is-lost.md)
 - [A change to the value of an Enum's member outlasts its task](changed-enum-value-outlasts-its-task.md)
 - [A file on a tmpfs counts whole for each process that changes it](changed-files-count-whole.md)
+- [A worker of commit 5f49bce7 was admitted, and then could not decode any task](changed-protocol-keeps-its-number.md)
 - [Changes to Enums, Arrow buffers and a masked array's flags reached later tasks](changes-to-trusted-types-are-missed.md)
 - [The fault tests' checker can miss the drop of a last copy that an overtaken run made](checker-excuses-an-adopted-copy.md)
 - [The fault tests excused any second run beside a slow disk](checker-trusts-status-of-a-sick-machine.md)
@@ -157,22 +225,26 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task fails after it has returned, if it pickled a future and closed that future's client](closed-client-fails-finished-task.md)
 - [A task is charged for files on a tmpfs that it did not write](closed-files-are-overcharged.md)
 - [Closed files on a tmpfs did not count against the cap](closed-tmpfs-files-escape-the-cap.md)
+- [A client that closed dropped its calls of an actor](closing-client-drops-actor-calls.md)
 - [A client waited ten minutes for a `LocalCluster` that had been closed](cluster-closed-first.md)
 - [Tasks and scripts that end while a cluster stops run again](cluster-stop-forgets-outcomes.md)
 - [One thread's `compute` diverted the others to its cluster](compute-diverts-other-threads.md)
 - [A `TemporaryDirectory` that `compute` returns is already deleted](computed-folder-is-deleted.md)
 - [Constant blocks and views of integers gave other last digits](constant-and-integer-views-are-stored-dense.md)
 - [A script's methods may miss a change to a global until the next submit](copied-methods-miss-a-global.md)
+- [A `.py` file that a task copies loses its time](copied-sources-lose-their-times.md)
 - [`scatter` and `replicate` ignored the kept quota](copies-ignore-kept-quota.md)
 - [A copy to the same names in another store is taken for an update](copy-between-stores-runs-once.md)
 - [A copy that had to be made kept a worker's tasks from ever starting](copy-spills-queued-inputs.md)
 - [A costly result did not get its second copy back](costly-result-stays-on-one-machine.md)
 - [A crashed task left a program that had a session of its own](crashed-task-leaves-its-program.md)
+- [A large CSV file sorted the categories that the user gave](csv-batches-sort-given-categories.md)
 - [Ctrl-C left a lock held, and `release()` did not free it](ctrl-c-leaves-a-lock-held.md)
 - [On Python 3.14, Ctrl-C can stop a client for good](ctrl-c-stops-a-client-on-3-14.md)
 - [A scheduler that was cut off calls a healthy lock holder silent](cut-off-scheduler-blames-lock-holder.md)
 - [A scheduler that lost its network ended every session](cut-off-scheduler-drops-all-clients.md)
 - [A cut-off worker fails a job that fits the cluster](cut-off-worker-fails-a-job-as-full.md)
+- [Under a new name, an old standby leads on the word of a worker that was cut off](cut-off-worker-lets-an-old-standby-lead.md)
 - [A cut-off worker's stale task truncated a finished file](cut-off-writer-truncates-csv.md)
 - [Cancelling one future cancelled an output that did not take it](cut-tile-fails-with-others-input.md)
 - [A restart failed a cut tile for an input that it no longer took](cut-tile-orphaned-by-restart.md)
@@ -182,6 +254,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A read of a damaged scattered value gets no error while there is no worker](damaged-literal-waits-with-no-worker.md)
 - [A damaged row failed a shelved result, although the leader had a whole copy](damaged-row-fails-a-shelved-result.md)
 - [A damaged row at the leader silently kept every standby from catching up](damaged-row-strands-standby.md)
+- [A damaged spool gave wrong sums](damaged-spool-gives-wrong-sums.md)
 - [A damaged row of tasks at the leader can't be repaired if no standby has it](damaged-tasks-have-no-copy.md)
 - [A scheduler does not start, as its port has been taken](dashboard-takes-the-schedulers-port.md)
 - [Six of Dask's own tests failed on its cache of divisions](dasks-cache-of-divisions-has-no-length.md)
@@ -196,29 +269,38 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task runs again after its result was delivered](delivered-task-runs-again.md)
 - [A deposed leader read its settings again, and could lead alone](deposed-leader-rereads-settings.md)
 - [No one could stop a second run whose client had gone](deserted-second-run-cannot-be-cancelled.md)
+- [Two dicts got one token](dicts-with-piece-and-listed.md)
 - [A second run that differs clears a job's folder, and nothing fills it again](discarded-run-leaves-files-deleted.md)
 - [Several disks that slowed down late in a shuffle held it up](disks-that-slow-late-hide-each-other.md)
 - [SIGUSR1 to all of a worker's processes kills its tasks](dismissal-kills-tasks.md)
+- [A download mixed two versions of an object](download-mixes-two-versions.md)
 - [A retiring worker offers a result only to the emptiest worker, though that has no room](drain-asks-only-the-emptiest-worker.md)
 - [256 results that can't move keep all later ones on a retiring worker](drain-stops-at-unmovable-results.md)
+- [Calls of an actor were skipped with no word while the state disk was full](dropped-actor-calls-fail-silently.md)
+- [An actor's dropped call fails silently, after another's argument has crashed](dropped-call-is-silent-after-a-crashed-argument.md)
 - [A call to DuckDB keeps its caller's deleted variables alive](duckdb-call-keeps-deleted-variables.md)
+- [DuckDB in set-up hung later tasks](duckdb-from-set-up-hangs-tasks.md)
 - [A sentinel is found only in the result that was loaded last](each-result-has-its-own-sentinel.md)
 - [A new worker's processes each keep their own copy of pandas and Dask](each-slot-keeps-its-own-libraries.md)
 - [An earlier task's signal handler let SIGTERM cut a later task's output](earlier-handler-lets-a-signal-cut-output.md)
 - [A driver's client that connects before its script is adopted outlives its run](early-driver-outlives-its-run.md)
 - [`nodes` with no name, started before its last start has exited, strands that one's results](early-nodes-strands-spill.md)
+- [A container's first process ignored an early SIGTERM](early-sigterm-is-lost-in-a-container.md)
 - [A worker that starts before its predecessor has exited never opens its spill file](early-successor-strands-spill.md)
 - [A replaced task process tears down a plugin that is still in use](early-teardown-breaks-live-plugin.md)
 - [Some plugins are torn down with a task process, while others use their files](early-teardown-of-what-cannot-wait.md)
 - [An early teardown still finds what it has removed](early-teardown-sees-what-it-removed.md)
+- [An edit of an empty module fails a job that waits](edit-of-an-empty-module-fails-a-job.md)
 - [A task misses an edit to a class's large table](edit-to-large-class-data-is-missed.md)
 - [An edited function did not reach tasks](edited-function-misses-tasks.md)
+- [One answer came from two versions of an edited module](edited-module-mixes-two-versions.md)
 - [A task's edit of a large container never reaches the worker's teardown](edits-in-a-large-container-are-lost.md)
 - [An edit deep in a large object that a teardown only closes is lost](edits-that-closing-would-save-are-lost.md)
 - [After etcd is restored, a leader's empty folder hides a standby that joined late](empty-folder-hides-later-standby.md)
 - [A fault run excused an empty frame that was made again in other bytes](empty-frame-diverges.md)
 - [An empty partition with large categories could not be sorted](empty-partition-is-sorted-on-disk.md)
 - [A single CSV lacked its byte order mark](empty-partition-loses-byte-order-mark.md)
+- [An empty standby founded the cluster while the real folder was being opened](empty-standby-founds-before-a-large-folder.md)
 - [An empty standby could found the cluster, ahead of the folder with the data](empty-standby-founds-cluster.md)
 - [After a scheduler's restart, a lost result waits for a silent worker that never had any](empty-worker-is-awaited-after-restart.md)
 - [A lock did not pass on when the task that held it ended in a tile](ended-member-keeps-lock.md)
@@ -228,13 +310,20 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A script's Enum of dates can't reach a task](enum-of-dates-fails-to-load.md)
 - [The futures of two equal calls counted as one](equal-calls-count-as-one-future.md)
 - [Equal names were two locks](equal-names-are-two-locks.md)
+- [Tasks with a GPU or several slots each load a hot value](equipped-tasks-share-no-hot-value.md)
+- [A large group-by of Arrow's floats raised, where one machine answers](error-in-a-cutter-fails-the-task.md)
 - [The error of a failed range could not be pickled](error-of-a-range-cannot-be-pickled.md)
+- [Three errors blamed the wrong cause](errors-blame-the-wrong-cause.md)
+- [One user's exceptions fill the state disk, and stop everyone](errors-pass-the-state-quota.md)
 - [After etcd's data was lost, the standby was refused as another cluster's](etcd-lost-ends-standby.md)
 - [An outage of etcd deletes scripts' stored output](etcd-outage-deletes-output.md)
 - [After etcd was restored, an old folder could lead](etcd-restore-old-folder-leads.md)
 - [An `ExceptionGroup` with a member that pickles badly lost all its members](exception-group.md)
+- [A task kept its slot while it waited for its executor](executor-in-a-task-keeps-its-slot.md)
 - [An exit handler that saves through a program leaves its spool, which is saved again](exit-handler-saves-a-spool-twice.md)
 - [A replaced process's exit handlers remove files that later tasks need](exit-handlers-remove-files-in-use.md)
+- [A failed append emptied the object](failed-append-empties-an-object.md)
+- [An append raised though it had added its rows](failed-append-has-added-its-rows.md)
 - [One failed future makes `as_completed` drop the other results of its batch](failed-future-loses-its-batch.md)
 - [Ranks stay failed through a retry, and start unasked at a restart](failed-gang-starts-at-a-restart.md)
 - [A failed input under a wide task stopped the scheduler for minutes](failed-input-freezes-scheduler.md)
@@ -245,6 +334,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [One failed start of a task process hung its slot](failed-spawn-hangs-slot.md)
 - [A failed write leaves a hidden folder beside its file](failed-write-leaves-a-folder.md)
 - [A failed write to the store is never tried again](failed-write-to-the-store.md)
+- [A failing spill disk fails a paged task that could move](failing-disk-fails-a-paged-task.md)
 - [A leader with a failing disk hands over to a standby that then waits for it](failing-leader-strands-its-heir.md)
 - [A LocalCluster whose preload fails starts, and then hangs](failing-preload-hangs-local-cluster.md)
 - [A second run repeats an update that two of its tasks share](family-repeats-an-update.md)
@@ -278,10 +368,12 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A result whose `__del__` deletes files through other code loses them too early](finaliser-deletes-through-other-code.md)
 - [A result loses its folder if its finaliser checks the process id](finaliser-that-checks-its-process.md)
 - [One finaliser's program lets every other remove scratch files](finalisers-program-frees-scratch-files.md)
+- [An actor's finished call could raise `DataLost`](finished-call-is-lost-with-the-scheduler.md)
 - [A finished job's tasks run again only so that their results can be saved](finished-job-runs-again-for-its-saves.md)
 - [A script that had exited ran again after a long outage](finished-script-runs-again-after-an-outage.md)
 - [A writer that had been reported finished ran again](finished-writer-awaits-its-save.md)
 - [A fired task lost its persisted argument when its client closed](fired-task-loses-persisted-input.md)
+- [A fired task's write is refused once its submitter's future is dropped](fired-write-of-a-dropped-task-is-refused.md)
 - [Behind a firewall, each result cost a timeout](firewall-costs-a-timeout-for-each-result.md)
 - [A plain merge crashes the scheduler, and its state folder never opens again](first-merge-crashes-the-scheduler.md)
 - [The first of a plugin's teardowns takes away what the others need](first-teardown-spoils-the-rest.md)
@@ -295,6 +387,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A forked child's client hung](forked-client-hangs.md)
 - [Forks of a used process repeated rows, and overwrote each other's files](forks-of-used-processes-repeat-rows.md)
 - [Task processes overwrite each other's rows in a file that set-up opened](forks-overwrite-shared-file.md)
+- [A paged task that forks passes the spill limit](forks-page-files-pass-the-spill-limit.md)
 - [Tasks imported an older module than their script or their latest upload](four-places-order-the-import-path.md)
 - [A task that fits is refused now and then, for heap that it had freed](free-heap-refuses-a-task.md)
 - [One frozen member of etcd deposes the leader](frozen-etcd-member-deposes-leader.md)
@@ -304,6 +397,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [No alert fired with most workers frozen](frozen-workers-never-alert.md)
 - [A dict silently misses a frozenset key, if the class of the key's members names the dict](frozenset-key-is-not-found.md)
 - [A full cluster kept a small held result on one machine only](full-cluster-keeps-one-copy-of-held-results.md)
+- [A job that was too large waited for as long as machines kept being replaced](full-cluster-waits-through-losses.md)
 - [On a wrong state folder, a full spill disk deletes the right folder's results](full-disk-deletes-unclaimed-results.md)
 - [A full spill disk failed a sliced merge](full-disk-fails-sliced-merge.md)
 - [A spill disk that was once full makes a later clean restart lose results](full-disk-loses-catalogue-rows.md)
@@ -313,10 +407,13 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An unmarked call's effect is repeated with the chain that it is fused into](fused-call-repeats-its-effect.md)
 - [`Future(key)` and a failed `retire` gave misleading errors](future-from-a-key.md)
 - [A future in a task's exception was released](future-in-an-exception-is-released.md)
+- [A gang starts apart beside tasks that hold parts of GPUs](gang-beside-parts-of-gpus-starts-apart.md)
 - [A gang runs twice if its workers die with the scheduler](gang-runs-twice-after-a-reboot.md)
 - [A gang that can never fit waits for as long as anything is booked](gang-that-cannot-fit-waits-for-ever.md)
+- [A gang whose ranks ask for parts of GPUs can hang](gang-with-parts-of-gpus-hangs.md)
 - [Gangs ignore the quota](gangs-ignore-the-quota.md)
 - [A plugin that patches a library and gathers rows is applied twice](gatherers-patch-is-applied-twice.md)
+- [Modules that tasks generate slow every later task](generated-modules-slow-later-tasks.md)
 - [One generator gave equal samples in separate `compute` calls](generator-repeats-across-computes.md)
 - [A get timed out after a cancelled one, though its queue had a value](get-times-out-after-a-cancelled-one.md)
 - [A bundle that had been given up was deleted when it came back](given-up-bundle-not-revived.md)
@@ -333,6 +430,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task that only made a hard link made it again](hard-link-is-no-side-effect.md)
 - [A finaliser that destroys nothing keeps its result in one process](harmless-finaliser-pins-result.md)
 - [An HDF append on a tight disk ruined the file](hdf-append-on-a-full-disk.md)
+- [A writer that is killed after its headers empties the object](headers-alone-empty-an-object.md)
 - [Tasks ran twice because a healthy machine was swamped](healthy-machines-have-tasks-remade.md)
 - [A second restore deletes the unclaimed results that a restarted worker had inherited](heir-forgets-what-it-inherited.md)
 - [A held run's shared lock fails its second run](held-reader-fails-second-run.md)
@@ -368,26 +466,39 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An input was fetched from a disk that was known to be slow, though a sound worker had it](inputs-are-fetched-from-a-slow-disk.md)
 - [Installed with no C compiler, every worker died of signal 11](install-without-a-compiler.md)
 - [A value that loading kept in a module turned into other results' bytes](interned-value-turns-into-other-data.md)
+- [After Ctrl-C, an executor could wait for ever](interrupted-executor-never-shuts-down.md)
+- [`nodes` prints tracebacks beside its one error](interrupted-worker-prints-tracebacks.md)
+- [`isin` of a frame's own column saw only one batch, or one file](isin-of-own-column-sees-one-batch.md)
+- [`isin([1, None])` dropped the null rows of a large file](isin-with-none-drops-rows.md)
+- [The `FSSPEC_` variables of a job are ignored, once its worker has imported fsspec](job-ignores-its-fsspec-variables.md)
 - [A job is refused during a restart, after an upgrade was undone](job-is-refused-after-an-undone-upgrade.md)
+- [A job runs an earlier job's copy of a module](job-runs-an-earlier-jobs-copy-of-a-module.md)
 - [An error in one joblib call cancels another in the same `parallel_config` block](joblib-call-cancels-another.md)
 - [joblib's later calls run without their job's variables and packages](joblib-calls-miss-their-variables.md)
 - [joblib calls that write into a shared memory map write into copies](joblib-memmap-writes-vanish.md)
 - [A joblib call gets an argument's old contents while an earlier call is unfinished](joblib-reuses-an-unfinished-calls-argument.md)
+- [A job's profile is not looked for in the job's credentials file](jobs-credentials-file-is-not-found.md)
 - [A job's `DASK_*` variables miss its tasks' `dask.config`](jobs-dask-variables-miss-its-tasks.md)
+- [A join with `value_counts(dropna=False)` repeated rows](join-on-a-one-level-multiindex.md)
 - [The journal retried errors that can't pass, and a copy by `VACUUM INTO` lost its log mode](journal-retries-for-ever.md)
 - [A worker that is killed while a plugin is unregistered loses its rows silently](kill-during-unregistering-loses-rows-silently.md)
 - [A worker that is killed just after an upgrade loses results that 0.3 had on disk](kill-while-unbundling-loses-results.md)
 - [A killed client's unfinished upload takes its user's state quota](killed-clients-upload-takes-the-quota.md)
 - [Killing a worker's idle processes can fail the next task](killed-idle-processes-fail-a-task.md)
 - [A killed worker could ruin a netCDF file](killed-netcdf-writer.md)
+- [A killed run's request emptied a finished object](killed-runs-request-arrives-late.md)
 - [A second run that was killed is not repeated if it falls to the original's holder](killed-second-run-is-skipped-at-the-holder.md)
 - [A killed worker left its tasks' programs running](killed-worker-leaves-its-programs.md)
 - [One call's arguments are copied apart through labels and slots](labels-and-slots-are-copied-apart.md)
 - [Off Linux, a local scheduler refused a rechunked array](laptop-refuses-a-rechunked-array.md)
+- [One large checkpoint switched second copies off for every user](large-checkpoint-switches-off-second-copies.md)
+- [A large Zarr chunk's checksum was not verified](large-chunk-skips-its-checksum.md)
 - [`astype(np.float32)` failed for an array with chunks of over 32 MiB](large-chunks-refuse-numpys-types.md)
 - [A large exception arrives as TaskMemoryError from a small worker](large-exception-is-replaced.md)
 - [Large exceptions took a full node past its cap](large-exceptions-pass-the-cap.md)
 - [A class's large global is hashed for each call](large-global-is-hashed-for-each-call.md)
+- [A join of two large sides had other blocks than one machine's](large-join-splits-a-block.md)
+- [The merges with a large lookup file saw two versions of it](large-lookup-file-is-read-in-two-versions.md)
 - [Two large partitions among 600 did not fit a task that they fit among 500](large-members-do-not-fit-their-user.md)
 - [One user's large working folder holds up everybody's scripts](large-project-holds-up-others-scripts.md)
 - [A large set needs four times its table to be stored](large-set-no-longer-fits.md)
@@ -395,6 +506,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A value that only an absent worker could hold is refused](larger-worker-away-fails-scatter.md)
 - [A pause or restart of the largest worker fails the tasks that only it can hold](larger-worker-away-fails-task.md)
 - [A job that finishes just before a crash can be missing from the history](last-job-missing-from-history.md)
+- [A job's last task follows a sick machine for ever](last-task-follows-a-crash-loop.md)
 - [A job's last task was sent to each next machine to be lost](last-task-follows-the-losses.md)
 - [A teardown that fails as its worker exits is only logged](last-teardown-fails-unheard.md)
 - [With a store, the last worker drops the only good copy of a scattered value](last-worker-drops-only-good-literal.md)
@@ -412,6 +524,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A needless second run replaced the last copy of a result](late-second-run-destroys-last-copy.md)
 - [A store that first answers long after a restore stops new jobs](late-store-stops-new-jobs.md)
 - [An unregistered plugin's slow teardown removes the next plugin's folder](late-teardown-removes-successors-folder.md)
+- [A late tick hides a connection's reset, and the task's own signal](late-tick-continues-an-ended-call.md)
 - [A worker that returns long after a restore stops new jobs](late-witness-stops-new-jobs.md)
 - [`scatter` and `replicate` could return with both copies on one machine](late-worker-misses-a-second-copy.md)
 - [A script that is cut short drops the fired tasks of one that it submitted](launchers-end-drops-childs-fired-tasks.md)
@@ -427,6 +540,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [LightGBM's trainings are reported as `listening_at`](lightgbm-ranks-lose-their-name.md)
 - [A large CSV file with no line feeds was read a few rows at a time](lines-without-newlines-make-tiny-batches.md)
 - [A generator of an XML document's elements takes minutes](linked-slots-are-walked-for-each-item.md)
+- [A large folder's listing left files out](listing-leaves-files-out.md)
 - [A scattered value stays lost beside a standby's whole copy](literal-stays-lost-beside-standby.md)
 - [A script's class can still have old data or globals](load-rewinds-class-elsewhere.md)
 - [`LocalCluster` ignored a `state_dir` from the settings file or the environment](local-cluster-ignores-state-dir.md)
@@ -435,6 +549,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A persisted collection that was computed by a local scheduler gave its futures](local-scheduler-returns-futures.md)
 - [The lock of a thread that outlived its task was held twice](lock-of-a-thread-that-outlives-its-task-is-held-twice.md)
 - [A task's lock is never released if its worker and the scheduler restart together](lock-outlives-a-reboot-during-a-restart.md)
+- [Locking paged memory passes the cap](locked-pages-pass-the-cap.md)
 - [A task that logs is recomputed with a wrong value](logging-task-is-recomputed-wrongly.md)
 - [A shuffle of long doubles was taken to differ when it was made again](long-double-shuffle-diverges.md)
 - [A restart during a long shortage of disk loses jobs' records](long-shortage-loses-jobs-records.md)
@@ -446,12 +561,16 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An error is lost with its link, and its task runs again](lost-error-runs-the-task-again.md)
 - [A process was ended for a lost input while cards were on offer to it](lost-input-ends-a-process-with-cards.md)
 - [After a broadcast, one lost node kept the idle scheduler busy](lost-node-after-broadcast-slows-scheduler.md)
+- [Calls of a lost actor hung if it had been placed](lost-placed-actor-hangs-its-calls.md)
 - [A worker's death fails a training](lost-rank-fails-training.md)
 - [A gang does not end if a rank's input is lost with it](lost-rank-waits-for-its-input.md)
 - [What `client.run` did was lost silently with the base and the template](lost-run-goes-unnoticed.md)
 - [A script that is restarted computes everything again](lost-script-repeats-the-night.md)
+- [A lost script's running task is stopped, and repeats its side effects](lost-scripts-running-task-is-repeated.md)
+- [A task that was lost twice waits for a full worker, beside an idle one](lost-task-waits-beside-an-idle-worker.md)
 - [A lock was given to a waiter whose machine was lost](lost-waiter-is-given-the-lock.md)
 - [Both copies of a result could be in one zone, and were lost with it](lost-zone-takes-both-copies.md)
+- [One machine with no route to the bucket failed the whole job](machine-without-its-bucket.md)
 - [The memory manager's copies use up a user's quota](managers-copies-use-up-the-quota.md)
 - [Losing many results that differ when remade freezes the scheduler](many-differing-results-freeze-scheduler.md)
 - [`Series.map` of another Dask series failed without `meta`](map-through-a-lazy-series-fails.md)
@@ -461,6 +580,8 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A tile's members failed together after two crashes](members-lose-their-checksums.md)
 - [An id that a task memoizes for a class is lost with no error](memoized-id-is-lost.md)
 - [A writing task that is too large is not always told the cap](memory-error-omits-the-cap.md)
+- [A restart for memory repeats a committed row, and a running child's](memory-restart-repeats-a-commit.md)
+- [A restart for memory loses a queue's items, and repeats side effects](memory-restart-repeats-effects.md)
 - [An unoptimised graph lost the step after a merge](merge-then-mean-loses-its-key.md)
 - [On pandas 2.2, a shuffled merge's columns shared other blocks than Dask's](merged-blocks-differ-on-pandas-2.md)
 - [A write of over a million parts is refused](million-parts-cannot-be-written.md)
@@ -471,6 +592,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A named cache on another machine's disk gives rows from before a write](named-cache-misses-own-write.md)
 - [A dead holder kept its lock if its worker went by a host name](named-host-keeps-dead-holders-lock.md)
 - [A worker with the same name ends another's last lease](namesake-ends-last-lease.md)
+- [A finished task's request from native code is repeated, with no warning](native-request-is-repeated.md)
 - [Writes to a memory map within a joblib call's dict, closure or partial vanish](nested-memmap-writes-vanish.md)
 - [An object deep within a result deletes its files too early](nested-object-deletes-its-folder.md)
 - [Nested tasks that have had side effects hang when memory is short](nested-tasks-with-effects-hang.md)
@@ -479,6 +601,8 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Under a new name, a stale standby leads past one that joined after it stopped](new-name-drops-a-standby-it-never-met.md)
 - [Giving up one scheduler of three lets a stale one lead past the other](new-name-drops-the-later-survivor.md)
 - [A new token stranded the old one's locks](new-token-strands-a-lock.md)
+- [A frame ran the old code, or kept its old divisions, after a new upload](new-upload-gives-a-frames-old-answer.md)
+- [`nlargest` in batches gives other rows, if a key of Arrow's floats has NaN](nlargest-of-arrow-nans-depends-on-the-cap.md)
 - [`nodes` as a container's first process collects zombies](nodes-as-init-keeps-zombies.md)
 - [`nodes` kills workers that are still writing their results](nodes-cuts-the-last-writes-short.md)
 - [`nodes` lost its spill folders when the host's name changed](nodes-in-new-container-strands-spill.md)
@@ -496,13 +620,18 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An old state folder gave out a lock that was held](old-folder-lock-held-twice.md)
 - [An idle old folder gave old values until its worker came back](old-folder-serves-old-value.md)
 - [A job stored by 0.4 takes another team's named workers](old-job-takes-named-workers.md)
+- [A file that was just written was read by its old listing](old-listing-outlasts-a-write.md)
+- [A thousand old results kept a full worker from using the store](old-small-results-shut-the-store.md)
 - [After etcd is restored, an old standby leads without asking the other standby](old-standby-leads-past-third.md)
 - [A lost `once` task's error waits behind a busy worker](once-error-waits-for-a-slot.md)
 - [A large group-by with few groups could have its index's levels in another order](one-batch-of-totals-sorts-its-levels.md)
+- [A script that clears one file makes its tasks append to another twice](one-clearing-repeats-other-appends.md)
 - [One long task had a healthy worker called slow](one-long-task-is-a-slow-worker.md)
+- [A paused standby takes one member's word that etcd has not gone back](one-member-vouches-for-etcd.md)
 - [A bag of one partition with its own generators can't be reduced twice](one-partition-generator-is-refused.md)
 - [One pause or cut of 3 to 4 s fails a training](one-pause-fails-training.md)
 - [One user's failures closed a worker to everyone](one-user-closes-a-worker-to-all.md)
+- [One worker still mixes two versions of a module in one answer](one-worker-mixes-two-versions.md)
 - [An array of Dask 2026.8's `ones` can't be made again under 2027.1](ones-of-an-earlier-dask.md)
 - [A zip archive that a task leaves open is unreadable afterwards](open-archive-is-left-unreadable.md)
 - [An open h5py dataset fails as an input, or as a fetched result](open-h5py-object-is-refused.md)
@@ -518,38 +647,55 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`scatter` and `replicate` fail, blaming room, if the scheduler hears no worker for 30 s](orders-blame-room-in-a-cut.md)
 - [A result that returns is used while its inputs' tasks are rewriting their files](original-is-used-while-inputs-rewrite.md)
 - [After a pause, a job returns one unseeded model while its file holds another](original-outlives-its-file.md)
+- [Some readers still read a replaced object by its old plan](other-readers-keep-a-replaced-objects-plan.md)
 - [An edit of one upload changes an unpicklable result of another](other-upload-changes-an-unpicklable-result.md)
 - [One user's `replicate` filled another's quota](others-copies-fill-my-quota.md)
 - [Another user's task destroyed a result that stayed in its process](others-task-destroys-unpicklable-result.md)
 - [A task that raised while the scheduler was away ran again](outage-repeats-a-task-that-raised.md)
 - [A task waited for ever behind a stuck one, beside idle workers](overtaken-task-waits-behind-a-stuck-one.md)
+- [A job with its own store clears the client's](overwrite-clears-the-clients-store.md)
+- [`overwrite=True` deleted the job's own input](overwrite-deletes-its-own-input.md)
 - [With Arrow's file system, `overwrite=True` cleared the working folder, or the folder being read](overwrite-slips-past-dasks-guards.md)
 - [One client's task that must be redone keeps results from every other client](owed-task-holds-up-other-clients.md)
 - [A result that was made again is withheld for a task that is tied to a dead worker](owed-task-waits-for-a-dead-worker.md)
 - [A task with its own SIGTERM handler can keep part of a program's output](own-handler-lets-a-signal-cut-output.md)
+- [The query for volatile functions breaks a task's transaction](own-query-breaks-a-transaction.md)
 - [Reading a `dateutil` 4 rule raises `ClassChanged`](own-reducer-raises-class-changed.md)
+- [The gate's signals and the guard's stops cut writes short](own-signals-cut-writes-short.md)
 - [A task that handles SIGUSR1 is killed by it, if it has a child process](own-sigusr1-kills-a-task.md)
 - [A user with her own token could not start a `LocalCluster`](own-token-breaks-local-cluster.md)
 - [A task with a package fails on a worker whose spill disk has just filled](package-fails-on-a-full-spill-disk.md)
 - [An installed package that asked for the thread's id in set-up gets that id in every slot](package-keeps-set-ups-thread-id.md)
+- [An idle actor was killed when another needed memory](paged-actor-is-killed-for-memory.md)
+- [Another writer tears a paged task's long append, and the task succeeds](paged-append-is-torn-unnoticed.md)
+- [A paged task's `recvmsg` with a timeout gives `EINTR`](paged-recvmsg-is-interrupted.md)
+- [A paged task's socket calls differ from the kernel's](paged-socket-calls-differ.md)
 - [A paged task that sweeps its memory many times neither ends nor fails soon](paged-task-crawls-and-does-not-fail.md)
 - [A paged task waits for ever on a hung disk that nothing else uses](paged-task-hides-a-hung-disk.md)
 - [A paged task that may run only once was stopped for one that could have been paged](paged-task-is-stopped-for-an-unpaged-one.md)
 - [A paged task's error names one of our C files as its input](paging-error-names-our-source.md)
+- [With pandas 2, a large computed frame had other sums](pandas-2-joins-a-large-result-by-columns.md)
+- [With pandas 2, a shuffle repeated an oversized file's first row](pandas-2-shuffle-repeats-a-row.md)
+- [On pandas 2.2, parsed times depend on the cap](pandas-2-times-take-a-neighbours-offset.md)
 - [A dataset could not be made again after an upgrade of pandas](pandas-upgrade-loses-datasets.md)
 - [A task that reaches a parent as it forks is not watched](parents-first-task-is-not-watched.md)
+- [A Parquet file that was written in batches had other bytes](parquet-written-in-batches-has-other-bytes.md)
+- [Writes with `ChecksumAlgorithm` failed](part-checksums-are-left-out.md)
 - [A partial copy of the store counts as whole](partial-copy-of-the-store.md)
 - [A partitioned `to_parquet` on S3 repeats rows if a lost writer's rows change folders](partitioned-parquet-repeats-rows.md)
 - [A persisted collection that was passed to a task was freed before the task had run](passed-collection-is-freed-early.md)
 - [The systemd recipe never restarted a scheduler that had found its disk full or its port taken](passing-faults-stop-the-scheduler-for-good.md)
 - [A past checkpoint's copies failed a job that would have fitted](past-checkpoint-fills-the-disks.md)
+- [A pattern skipped folders where Dask refuses them](pattern-skips-folders.md)
 - [A short pause swaps what a task had loaded for what its source has now](pause-replaces-a-snapshot.md)
 - [A short pause loses a result that was made from two unseeded inputs](pause-replaces-one-of-two-inputs.md)
 - [A short pause destroys finished results whose unseeded input has been released](pause-replaces-released-input.md)
 - [A short pause has all of a result's inputs made again, though the result is back](pause-reruns-whole-lineage.md)
+- [A standby that was paused for 7 s believed a restored etcd](paused-standby-believes-a-restored-etcd.md)
 - [Periods from Parquet became numbers](periods-from-parquet-become-numbers.md)
 - [`persist` rebuilds some collections wrongly](persist-drops-collections-own-state.md)
 - [A worker with its own process ids counted its neighbours' memory](pid-namespace-counts-neighbours.md)
+- [A collection from outside `job_environment` is planned on one store and read from another](plan-from-outside-a-jobs-environment.md)
 - [A task process that read footers could no longer use a client](planner-imported-first-refuses-clients.md)
 - [Quicker planning of a read changed the order of equal keys after a sort](planning-changes-a-sorts-seed.md)
 - [One user's plugin changes everyone's tasks](plugin-changes-other-users-tasks.md)
@@ -562,8 +708,11 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A preload script was skipped if its name was taken](preload-script-never-runs.md)
 - [What tasks print during a scheduler's restart vanishes](prints-vanish-in-a-restart.md)
 - [A process that kept partitions loaded was replaced for having its own NumPy](process-with-values-is-replaced-for-its-libraries.md)
+- [The guard kills a task whose program grows while the task pages out](program-outgrows-its-paging-parent.md)
 - [A program with its own `/proc` printed a loader error, and ran without the gate](programs-get-the-gate-through-proc.md)
 - [A job's progress falls back when a slower stage begins](progress-falls-back.md)
+- [A merge's progress showed an empty bar, and a stage that fell back](progress-of-a-merge-misleads.md)
+- [`user add` straight after `user revoke` spares her actor](prompt-user-add-spares-a-revoked-actor.md)
 - [A future that a dataset holds twice comes back as two that are not equal](published-future-loses-its-identity.md)
 - [A pure call gave its old result after an edit was uploaded](pure-call-ignores-uploaded-edit.md)
 - [When most machines vanished at once, even their shortest tasks waited five minutes](pure-tasks-wait-five-minutes.md)
@@ -583,8 +732,11 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A reader's `retry` starts another user's `once` task again](reader-retries-anothers-task.md)
 - [Each reading of a dataset grew the state folder](reading-a-dataset-grows-the-folder.md)
 - [To read a global frame raises `ClassChanged`](reading-a-frame-raises-class-changed.md)
+- [A script that only reads pages through httpx fails at its restart](reading-through-httpx-fails-a-restart.md)
 - [A few workers went on reading files while the rest of the fleet idled](reads-are-not-stolen.md)
+- [`rebalance` put both copies of a result on one machine](rebalance-puts-both-copies-together.md)
 - [A rechunk dropped the masks of blocks with no masked cell](rechunk-drops-empty-masks.md)
+- [A rechunk of a large transposed chunk changed later sums](rechunk-in-pieces-changes-memory-order.md)
 - [A rechunk of masked blocks under a plain `meta` dropped other empty masks than Dask's](rechunk-under-a-plain-meta-drops-empty-masks.md)
 - [Workers that all got SIGTERM did not wait for their replacements](reclaimed-pool-exits-at-once.md)
 - [A reconnection deletes a result that can't be pickled](reconnection-deletes-unpicklable-result.md)
@@ -609,15 +761,23 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An argument with a released future somewhere inside it is refused](released-future-in-object-is-refused.md)
 - [A released job stays "running" in the history](released-job-stays-running-in-history.md)
 - [Waits for a released future never ended](released-while-awaited.md)
+- [The old code ran after a reload of a module that had been uploaded in a zip file](reload-of-a-zipped-module-goes-unnoticed.md)
 - [Tasks run the old upload of a module that the client has reloaded](reloaded-module-runs-its-old-upload.md)
+- [An array that is made again in smaller chunks takes the later values of a list](remade-array-takes-a-lists-later-values.md)
 - [A task waited for a sick disk, though its input had been made again](remade-input-is-still-read-from-its-sick-disk.md)
 - [A sum after a maximum that was taken in pieces had other last digits](remade-maximum-changed-later-sums.md)
+- [A restarted script skips the writers whose files a program with its own variables has removed](removal-by-an-unwatched-program-is-missed.md)
 - [A repeated set-up applies a change twice, or undoes a later one](repeat-runs-on-its-parents-state.md)
 - [A plugin's hooks undo finished tasks' work as processes are replaced](repeated-hooks-undo-tasks-work.md)
 - [A merge whose small side repeats a heavy key was not sliced](repeated-key-is-not-sliced.md)
 - [A plugin's logging handler or patch is applied twice](repeated-set-up-is-applied-twice.md)
 - [Tasks run with a plugin that is half set up](repeated-setup-fails-unseen.md)
+- [An archive that is replaced reaches a job that waits](replaced-archive-reaches-a-waiting-job.md)
+- [An object that was replaced after planning was read in part](replaced-object-is-read-in-part.md)
 - [In a replay, `sort` can't find a file that its task has just written](replay-differs-for-sort-in-place.md)
+- [A replay passes a guard that its first run had set](replay-passes-a-conditional-write.md)
+- [A replay passes a guard that is made with `mkdir`, `link` or `symlink`](replay-passes-a-link-guard.md)
+- [A task that can't reach its bucket repeats what it sent over a socket](rerouted-task-repeats-what-it-sent.md)
 - [A task process dies as it starts if its link has one particular descriptor](reserved-descriptor-kills-a-new-process.md)
 - [One reset of a client's connection fails its XGBoost training](reset-client-link-ends-its-sidecar.md)
 - [A worker's brief reconnection ends a healthy gang](reset-link-ends-a-gang.md)
@@ -627,6 +787,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Just after a restart, `status` says that the store has every published result](restart-calls-all-stored.md)
 - [`client.restart()` cancelled a published result and another user's task](restart-cancels-published-and-others-work.md)
 - [A restarted scheduler started a task again while its worker still had a long lease](restart-forgets-a-long-lease.md)
+- [A restart forgot that workers' containers were replaced, and every task waited 300 s](restart-forgets-a-replaced-container.md)
 - [After a scheduler's restart, a result that returns is used while its inputs are rewriting files](restart-forgets-a-second-run.md)
 - [After a scheduler's restart, a second run is stopped half way through a finished file](restart-forgets-how-long-a-rewrite-takes.md)
 - [A restarted scheduler forgets which teardowns were owed](restart-forgets-lost-teardowns.md)
@@ -637,7 +798,13 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A restart recorded a failure that no client had been told of](restart-invents-job-failure.md)
 - [A restarted worker offered the stub of a result that had stayed](restart-revives-unpicklable-stub.md)
 - [A restart runs finished tasks again for a task that has been cancelled](restart-runs-inputs-of-cancelled-task.md)
+- [A paged task's own alarm does not end a send that a tick restarted](restarted-call-hides-a-signal.md)
+- [A restarted script skips its writers if it clears by a link, or in a cache](restarted-script-clears-by-a-link-or-a-cache.md)
+- [A restarted script clears again and skips its writers, or repeats them](restarted-script-mixes-two-runs.md)
+- [A restarted script starts a `once` task again that had begun and was stopped](restarted-script-repeats-a-begun-once-task.md)
 - [A restarted script runs a finished `once` task again](restarted-script-repeats-a-once-task.md)
+- [A restarted script repeats a task that changed the object that it was given](restarted-script-repeats-an-objects-writer.md)
+- [A restarted script repeats side effects for a file that it has not really changed](restarted-script-repeats-writers.md)
 - [A restarted script does not repeat a task with side effects whose input file has grown](restarted-writer-misses-a-grown-input.md)
 - [Many restarts on a full state disk use up the ballast's room](restarts-use-up-the-ballast.md)
 - [After a restore, changed uploads read as empty or as the installed module](restore-empties-uploads.md)
@@ -649,12 +816,16 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A backup that was copied over a crashed folder was silently undone](restore-over-crash-is-undone.md)
 - [A restored backup runs a finished job again, over the results that the newer folder needs](restore-overwrites-finished-results.md)
 - [After etcd was restored, a stale standby could beat the last leader](restore-race-despite-right-order.md)
+- [A restore reopened a kept environment](restore-reopens-kept-environment.md)
 - [A restore runs the tasks of a dataset that it knows to be out of date](restore-reruns-outdated-dataset.md)
+- [A restore revives the token of a revoked user's task](restore-revives-a-tasks-token.md)
 - [A restore revives a revoked user's work](restore-revives-revoked-work.md)
 - [A restore ran cancelled jobs, and a connected client's fired ones](restore-runs-cancelled-and-fired-jobs.md)
+- [A restore undid `cache clear`](restore-undoes-cache-clear.md)
 - [After over 256 names have been replaced or removed, a restore withdraws the unchanged ones too](restore-withdraws-unchanged-names.md)
 - [A restore with no worker left brings back revoked tokens and replaced values](restore-without-workers-revives-tokens.md)
 - [A backup that is restored beside its live cluster is displaced by its own empty standby](restored-copy-loses-to-empty-standby.md)
+- [A restored folder forgets the present token at its next start](restored-folder-forgets-the-present-token.md)
 - [A restored backup clears a finished job's output, and refills only part](restored-job-is-cut-short.md)
 - [A restored writer put old rows over a later job's](restored-writers-overwrite-later-output.md)
 - [A result that holds a lock of set-up's can't be loaded](result-cannot-hold-set-ups-lock.md)
@@ -664,9 +835,11 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A result that passes the cap was lost when its worker stopped](result-past-the-cap-is-not-copied.md)
 - [Fetching an instance of a script's class rewinds the class's data](result-rewinds-its-class.md)
 - [A result that owns no file is pinned to its process, and shared by its tasks](result-with-cleanup-is-pinned.md)
+- [A resumed script takes finished tasks for the work that is left](resumed-script-takes-done-work-for-the-rest.md)
 - [Retiring the only worker deadlocks a task that waits for its children](retire-deadlocks-waiting-task.md)
 - [`retire` waits with no message while the state disk fails](retire-waits-for-a-failing-state-disk.md)
 - [`retire` deadlocks with a script whose tasks need that worker](retiring-a-scripts-worker-deadlocks.md)
+- [Retiring an actor's worker hung its calls](retiring-hangs-an-actors-calls.md)
 - [A retiring worker took a result's second copy with it](retiring-takes-the-second-copy.md)
 - [Remaking a retried tile after a restart ended the scheduler](retried-cut-tile-crashes-scheduler.md)
 - [A retry fails if its binary file was closed, or is a compressed stream](retry-cannot-rewind-its-file.md)
@@ -699,13 +872,16 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Writes to a returned text file that is also open for reading never reach it](returned-text-file-loses-writes.md)
 - [Tasks queued behind a run that the scheduler had forgotten](returned-worker-swallows-tasks.md)
 - [A short pause empties a job's folder, if the tasks that fill it are its outputs](returned-writers-are-not-run-again.md)
+- [A zone that came back got no second copies](returned-zone-gets-no-second-copies.md)
 - [Some objects that a bag's generator reuses are seen in their last state only](reused-items-show-their-last-state.md)
 - [A revoked token reads results from workers](revoked-token-reads-from-workers.md)
+- [A revoked user went on through a task's token, or her actor](revoked-user-goes-on-in-a-task.md)
 - [A revoked user's dashboard link went on working](revoked-user-keeps-dashboard.md)
 - [A revoked user's fired tasks ran on, and fired more](revoked-users-fired-work-goes-on.md)
 - [A revoked user's task goes on submitting work](revoked-users-task-submits-new-work.md)
 - [A revoked user's published result can't be made if its task takes a lock](revoking-breaks-published-work.md)
 - [A revoked user's published tasks ran without their plugin](revoking-spoils-a-published-dataset.md)
+- [A file that a writer replaced got the owner and group of the worker](rewritten-file-loses-its-owner.md)
 - [After a start on a wrong folder, the right one was taken for an old copy](right-folder-is-called-old.md)
 - [SIGTERM killed a worker's script and long tasks after 60 s](rolling-update-kills-the-script.md)
 - [A large group-by, or a skewed merge, of floats that lie row by row ran out of memory](row-major-merge-does-not-fit.md)
@@ -727,11 +903,15 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A saved result is freed before the journal has its save](saved-result-is-freed-before-its-record.md)
 - [A saved result was left in the state folder alone](saved-result-is-left-with-one-copy.md)
 - [Results that finish while etcd elects a leader are never saved](saves-are-given-up-during-an-election.md)
+- [`scale` stopped an actor's worker, and kept an empty one](scaling-down-stops-an-actor.md)
+- [Scaling down ends an actor that is being made](scaling-ends-an-actor-that-is-being-made.md)
+- [Scaling down ends an actor while the scheduler is away](scaling-ends-an-actor-while-the-scheduler-is-away.md)
 - [`scale(0)` and then `scale(n)` loses the results that the workers wrote out](scaling-to-zero-strands-results.md)
 - [`scatter` waits for ever for a larger worker that was killed](scatter-awaits-a-dead-worker.md)
 - [`scatter` fails if the scheduler is out of reach for 30 s, though other calls wait ten minutes](scatter-does-not-wait-for-the-scheduler.md)
 - [A worker can't reconnect while the disk with its scheduler file hangs](scheduler-file-blocks-reconnection.md)
 - [Workers never read a scheduler file again](scheduler-file-is-read-once.md)
+- [The check of a replaced table's schema ignores `engine_kwargs`](schema-check-ignores-engine-kwargs.md)
 - [A frozen distribution and a spline were taken to differ when they were made again](scipy-fits-diverge.md)
 - [Another Python that a submitted script starts imports the worker's libraries](script-breaks-other-pythons.md)
 - [A script that opens its client during an outage fails after 30 s](script-cannot-connect-during-an-outage.md)
@@ -739,9 +919,11 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A script fails if its worker's spill disk is full](script-fails-on-a-full-spill-disk.md)
 - [Scripts' output and jobs' records are lost after a full state disk](script-output-is-lost-after-a-full-disk.md)
 - [A script that has no room anywhere is queued for ever](script-past-a-quota-is-queued-for-ever.md)
+- [A restarted script skips its writers if it clears through a driver that is not watched](scripts-bare-driver-clears-unseen.md)
 - [A script's children outlive a worker that is killed with its guard](scripts-children-outlive-the-guard.md)
 - [A script's Enum changed in tasks](scripts-enum-changes-in-tasks.md)
 - [A script's warning filters fail sound tasks of its `LocalCluster`](scripts-filters-fail-sound-tasks.md)
+- [A script's statement on another table makes its tasks add their rows twice](scripts-statement-is-misjudged-as-clearing.md)
 - [A script started in a used process, outlived its worker, or hung behind a plugin](scripts-take-used-processes.md)
 - [The search for updates in place was slow, or never ended](search-for-updates-stalls.md)
 - [An array is written outside the region that its task sought](second-array-leaves-its-region.md)
@@ -761,9 +943,11 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task with a large result empties a finished table or S3 folder again](second-run-empties-bucket-or-table.md)
 - [A second run empties its own output, once its sources are gone](second-run-empties-its-output.md)
 - [A second run still fails on some binary files that can't be rewound](second-run-fails-on-a-binary-file.md)
+- [A second run repeats the effect of a child that its first run had fired](second-run-fires-its-child-again.md)
 - [A first run counts as finished after a second that was lost with its scheduler and worker](second-run-is-lost-with-its-scheduler.md)
 - [A second run was not fenced, and cleared finished output](second-run-is-not-fenced.md)
 - [A second run could not remove its own earlier output](second-run-may-not-clear-its-own-folder.md)
+- [A second run replaces an object that has a namesake on another server](second-run-mixes-two-endpoints.md)
 - [A second run keeps its slot for ever after its client has gone](second-run-outlives-its-client.md)
 - [A task's second run goes on from where its first left a generator](second-run-reads-spent-generator.md)
 - [A second run repeats a move of rows within an SQLite or DuckDB file](second-run-repeats-a-move-of-rows.md)
@@ -784,6 +968,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A lock that set-up took makes a worker's tasks run twice](set-ups-lock-restarts-tasks.md)
 - [Settings were lost in twins](settings-are-lost-in-twins.md)
 - [Shared categories lost a zero's sign, or refused to be united](shared-dictionaries-differ.md)
+- [A disk was counted once for each worker that spilled to it](shared-disk-counts-for-each-worker.md)
 - [A task's child processes hang on a lock that set-up made](shared-lock-differs-from-pythons.md)
 - [A bag's generator runs out of memory if its items refer to one large object](shared-object-is-saved-for-each-item.md)
 - [Queues and locks followed the newest client](shared-objects-follow-the-newest-client.md)
@@ -795,6 +980,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task's `shrink_mask` reached later tasks](shrunk-mask-leaks-between-tasks.md)
 - [A shuffle garbled categories, and wrote past its buffer](shuffle-garbles-categories.md)
 - [A shuffle never ended while machines kept vanishing](shuffle-never-ends-on-spot-machines.md)
+- [A shuffle that fits was refused, if its first partitions were its largest](shuffle-that-fits-is-refused.md)
 - [An exchange's block was taken to differ when it was made again](shuffle-with-times-diverges.md)
 - [A sieve that was made again on another worker could differ](sieve-depends-on-the-cap.md)
 - [SIGTERM to every process of a job had a task commit part of a program's output](signal-to-a-job-cuts-a-programs-output.md)
@@ -802,9 +988,11 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [SIGUSR1 reported success though the results went with a temporary spill folder](sigusr1-without-spill-dir.md)
 - [Holders that fall silent for moments keep the scheduler sending directories](silent-holders-resend-directories.md)
 - [One silent worker lets an empty folder found the cluster ahead of a restored one](silent-worker-lets-empty-folder-lead.md)
+- [Under a new name, an old standby led when no worker answered](silent-workers-let-an-old-standby-lead.md)
 - [The simulator excused any divergence after a rewrite](simulator-excuses-all-after-a-rewrite.md)
 - [Two simulator seeds failed with nothing wrong in the system](simulator-false-alarms.md)
 - [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
+- [One CSV file on S3 left its parts, or needed more rights](single-csv-leaves-its-parts.md)
 - [`to_csv(single_file=True)` repeated rows after a lost worker](single-csv-repeats-rows.md)
 - [A shuffle failed on a single row whose range has a step of over 64 bits](single-row-of-a-wide-range-overflows.md)
 - [Single rows that Dask joins in several steps may lie another way after an exchange](single-rows-joined-in-steps.md)
@@ -828,10 +1016,13 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A stopping worker gave up a handover that was still advancing](slow-handover-is-cut-short.md)
 - [The last worker can't retire while a release is on its way to the disk](slow-journal-fails-a-retirement.md)
 - [Healthy workers behind a full queue were given up](slow-link-loses-healthy-workers.md)
+- [A slow link repeats finished tasks' side effects](slow-link-repeats-side-effects.md)
 - [A slowly sent job piles up on a few workers](slow-sender-piles-up-work.md)
+- [One large value on a standby's slow link stopped every user](slow-standby-stops-every-user.md)
 - [Closing a SLURMCluster neither waits for teardowns nor reports their failure](slurm-close-loses-teardowns-rows.md)
 - [A small job waited until all of an arriving graph had been queued](small-job-waits-behind-a-crowd.md)
 - [A task that fits is refused for a few MiB that earlier tasks left](small-leftovers-refuse-a-task.md)
+- [A job that is steadily redone fails after twenty small losses](small-losses-fail-a-job-that-gains.md)
 - [Small results ignore the quota](small-results-ignore-the-quota.md)
 - [Small results ignore the quota if they come from many jobs](small-results-of-many-jobs-ignore-the-quota.md)
 - [Past the quota of saved results, finished tasks repeat their effects](small-results-past-the-quota-run-again.md)
@@ -844,10 +1035,13 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task's change to a library's private field in a class is lost with no error](some-class-changes-go-unnoticed.md)
 - [A stopped writer left a file cut short](some-files-are-not-drafted.md)
 - [A skewed merge that can't be sliced exactly must fit whole](some-skewed-merges-must-fit-whole.md)
+- [A killed script's netCDF or SQL writer spoils the rerun](some-writers-name-no-target.md)
 - [A link that is several times slower can set the pace of exchanges](somewhat-slow-link-sets-the-pace.md)
 - [A machine that is several times slower can set a job's pace](somewhat-slow-machine-sets-the-pace.md)
+- [A large sort by periods or intervals gave its ties another order](sort-by-periods-reorders-ties.md)
 - [A child that outlived its parent's lost run had its own children stopped](spared-child-loses-its-children.md)
 - [A collection with a generator for each partition can't be computed twice](spawned-generators-are-refused.md)
+- [A split of the text that a reduction gives repeats rows, or raises](split-after-a-reduction-repeats-rows.md)
 - [Batches that wait on disk are not held to `spill_limit`](spools-pass-the-spill-limit.md)
 - [A lost or broken machine hung or failed a night until an operator came](spot-machines-need-an-operator.md)
 - [A finished task added its rows again](sql-after-a-comment-is-not-seen.md)
@@ -860,12 +1054,17 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A debugging test failed now and then](stand-in-for-pandas-is-remembered.md)
 - [A frame that is persisted without the cluster gets stand-ins for its partitions](stand-ins-replace-a-local-frame.md)
 - [A folder with only a history of jobs was overwritten by a standby](standby-erases-others-history.md)
+- [A standby that was behind still answered `/ready`](standby-is-ready-while-behind.md)
 - [A stale file `restored` made a later takeover fail new work](standby-keeps-the-restored-file.md)
+- [A standby never caught up with a large journal](standby-of-a-large-journal-never-catches-up.md)
 - [A standby on another Python was in step, and ended every worker when it took over](standby-of-other-python-ends-workers.md)
 - [A standby without the store counts as protection, and exits at the takeover](standby-without-the-store.md)
+- [A standby with a failing disk kept a sound leader out](standbys-failing-disk-keeps-the-leader-out.md)
 - [`status` called a result stored before the journal did, so a takeover could lose it](status-counts-an-unrecorded-object.md)
 - [`status` and `history` crash on a letter that the terminal's encoding lacks](status-crashes-in-other-locale.md)
+- [`status` shows nothing wrong while a restarted scheduler waits for vanished workers' leases](status-hides-the-wait-for-leases.md)
 - [After a restore, `status` hides suspended tokens and counts deleted objects](status-is-untrue-after-a-restore.md)
+- [A job that was steadily redone failed, if a worker that it never used kept restarting](steady-redoing-fails.md)
 - [A worker that is stopped while its only peer is silent exits with last copies](stop-gives-up-on-silent-peer.md)
 - [A task's `StopIteration` ended a loop over `as_completed` silently](stop-iteration.md)
 - [A worker writes its results to a removed file, and exits with 0](stop-writes-to-a-removed-spill-file.md)
@@ -874,10 +1073,14 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A second run that is lost half way disowns its file](stopped-second-run-disowns-its-file.md)
 - [A stopped task cancelled the children that it had fired or published](stopped-task-cancels-fired-children.md)
 - [A worker that is stopped along with its scheduler finishes no task](stopped-worker-holds-its-task.md)
+- [A stopped writer overwrote the successful rerun](stopped-writer-overwrites-the-rerun.md)
+- [A stopping worker gives up its last task's result while that is moving](stopping-worker-gives-up-a-late-result.md)
+- [A stopping worker gave up a result that was still on its way](stopping-worker-gives-up-a-moving-result.md)
 - [A stopping worker could exit without writing its latest result](stopping-worker-skips-late-result.md)
 - [A worker that got SIGTERM never ended if its script scattered, or needed another stopping worker](stopping-worker-waits-for-itself.md)
 - [`da.store(lock=True)` lost values through two handles of one Zarr array](store-lock-dropped.md)
 - [A store's outage of 20 s loses a published dataset for good](store-outage-loses-a-dataset.md)
+- [A graph that was built with no client is given the stored batches of a large tree](stored-branch-reaches-a-plain-root.md)
 - [A stored frame whose floats have gaps came back column by column](stored-frame-loses-its-gaps.md)
 - [A plugin's teardown writes a replaced process's rows to a copy of its file](stored-plugin-writes-to-memory.md)
 - [A result that passes every cap could not be read back from the store](stored-result-past-the-cap-is-unreadable.md)
@@ -895,6 +1098,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [After a change of the token, a dead worker was not replaced](supervisor-keeps-the-former-token.md)
 - [The survey of a wide shuffle fits no worker](survey-fits-no-worker.md)
 - [A job waits for ever if only another team's workers hold its table](table-held-by-another-team-stalls-a-job.md)
+- [`to_sql` refuses to replace a table from its namesake in another schema](table-of-another-schema-is-refused.md)
 - [A standby that could not print died as it took over](takeover-dies-on-full-log.md)
 - [A task can neither renew nor release a flock that set-up took](task-cannot-use-set-ups-flock.md)
 - [`Client(address)` in a task was an operator](task-client-is-operator.md)
@@ -919,6 +1123,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task that needed 154 MiB was now and then refused under a cap of 256](thread-stacks-are-charged-as-a-block.md)
 - [Threads that submitted one key at once each ran it](threads-run-one-key-twice.md)
 - [Threads that share one `Semaphore` object can leave a lease held](threads-sharing-a-semaphore-leak-leases.md)
+- [With a tied plugin, every job uses the S3 server and keys of the first](tied-plugin-keeps-the-first-jobs-store.md)
 - [Ties come in another order than one machine's after a second `persist`](ties-differ-after-second-persist.md)
 - [A put that had timed out was sent when the scheduler came back](timed-out-put-is-delivered.md)
 - [A `set` that had timed out overwrote a newer value](timed-out-set-overwrites-newer.md)
@@ -931,37 +1136,47 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Options at the top of a script miss the tasks of its `LocalCluster`](top-level-settings-miss-tasks.md)
 - [Training opens ports on every address](training-opens-ports-with-no-token.md)
 - [XGBoost's ports take no token](training-ports-take-no-token.md)
+- [Heap that is being given back is charged, so a task that fits is refused](trim-is-charged-to-its-task.md)
 - [A worker with two generations of a result can't be retired](two-generations-block-retirement.md)
 - [A leader that had been given up led again, beside its successor](two-leaders-after-new-name.md)
 - [Two sentinels had one key](two-sentinels-share-a-key.md)
+- [A step on columns of two types depends on the cap](two-types-in-one-step-depend-on-the-cap.md)
 - [On an old folder, an unchanged variable or queue was refused as out of date](unchanged-item-is-called-old.md)
 - [Results that a wrong state folder did not know were deleted after an hour](unclaimed-results-expire.md)
 - [Undoing a result that came out differently stops the scheduler](undoing-is-one-turn.md)
 - [Undoing a put deleted another client's value](undone-put-deletes-other-value.md)
+- [A task with 0.75 of a GPU waits for ever for its child with 0.25](unequal-parts-of-a-gpu-hang.md)
 - [A run that no journal knew of begins beside a later one](unknown-workers-run-begins-beside-a-later-one.md)
+- [With no limit on the stack, a paged block that grows turns to zeros](unlimited-stack-spoils-paged-memory.md)
 - [The last acknowledged write could be lost if etcd and the leader's disk both went back](unnoted-write-is-lost.md)
 - [A result that stayed in its process saw later tasks' changes to its input](unpicklable-result-sees-later-changes.md)
 - [Work that needs a copy which can't be read fails after five minutes](unreadable-holder-is-given-up.md)
 - [Tasks that finish while the journal fails silently run again](unrecorded-finishes-run-again.md)
+- [A restarted script repeats a `once` task that its record had no room for](unrecorded-work-of-a-script-is-repeated.md)
 - [`gather(map(simulate, ...))` failed when a worker was lost](unseeded-map-fails-with-its-worker.md)
 - [An incremental search of an unseeded model fails after a lost worker](unseeded-search-diverges.md)
 - [An update in place can apply twice if its graph does not show the read](unseen-update-applies-twice.md)
 - [Some of the dashboard's reports are untrue](untrue-reports.md)
 - [Reports and the dashboard said untrue things](untrue-statements-in-reports.md)
+- [A write in a failed job's task overwrites the rerun](unwanted-tasks-write-is-not-waited-for.md)
+- [`up --standbys` can fail because a connection has taken its port](up-loses-its-ports.md)
 - [`up` ignores `[worker]` in a settings file that is a pipe](up-reads-piped-settings-once.md)
 - [An update of an array in place was applied twice](update-in-place-applies-twice.md)
 - [After an upgrade, making one nullable column of 0.2 or 0.3 again changed the bytes of the next](upgrade-changes-nullable-bytes.md)
 - [`to_netcdf` jobs from 0.2 deadlocked after an upgrade](upgrade-deadlocks-netcdf-jobs.md)
+- [After an upgrade, dataframe tasks that had been accepted before it raised `AttributeError`](upgrade-fails-pickled-pipelines.md)
 - [Rows that 0.2 had cut for a shuffle lost their index](upgrade-garbles-multiindex.md)
 - [After an upgrade from 0.3, a worker that is over 30 s late is not waited for](upgrade-gives-up-late-worker.md)
 - [A nearly full worker lists only some of its results after an upgrade](upgrade-leaves-spilled-results-unlisted.md)
 - [Means and shuffled frames that 0.1 had finished could not be made again](upgrade-loses-results-of-0-1.md)
 - [An upgrade lost results that were computed from shared views](upgrade-loses-results-of-shared-views.md)
+- [After an upgrade, a script's next run crashes, or repeats its appends](upgrade-misreads-a-scripts-notes.md)
 - [An upgrade started an append again that had been cut short](upgrade-repeats-a-cut-append.md)
 - [After an upgrade, a task may repeat an append that 0.5 did not see](upgrade-repeats-unseen-appends.md)
 - [After an upgrade from 0.3, a job whose input had stayed in a process fails](upgrade-revives-stub.md)
 - [A shuffled dataset from 0.2 could not be made again](upgrade-shuffled-dataset-lost.md)
 - [After an upgrade, loading two old results stripped a script's Enum of its members](upgrade-strips-an-enum.md)
+- [A test of upgrades passed only on the machine that made its archive](upgrade-test-needs-its-own-machine.md)
 - [A standby's folder from 0.3 leads with old values when it is upgraded onto an empty etcd](upgraded-standby-leads-on-new-etcd.md)
 - [A standby's folder from 0.3 leads with old values when it is upgraded onto a restored etcd](upgraded-standby-leads-on-restored-etcd.md)
 - [A team that upgraded took a plugin from the team that stayed](upgraded-team-takes-a-plugin.md)
@@ -984,17 +1199,24 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A gang that has not started fails when one of its workers is away for a moment](waiting-gang-dies-of-a-reset.md)
 - [An original that waits for a second run is taken for a delivered result](waiting-original-forbids-a-redo.md)
 - [`who_has` leaves out one of two names for a result](who-has-omits-a-second-name.md)
+- [A task that asks for a whole GPU gets one that another task is using](whole-gpu-is-shared.md)
 - [Reading a whole object failed if another program replaced it meanwhile](whole-read-of-a-replaced-object.md)
 - [A wide frame was written to the workers' memory](wide-frame-goes-to-workers-memory.md)
+- [A gang of wide ranks passes its user's `max_slots`](wide-gang-passes-max-slots.md)
 - [One gang passes a quota by more than one result](wide-gang-passes-the-quota.md)
 - [The blocks of a wide merge are made on every worker](wide-merge-is-made-on-every-worker.md)
 - [A task with several slots waited for ever for a child that needed them](wide-parent-waits-for-ever.md)
+- [A task with four slots does not start while anyone has tasks with one or two](wide-task-starves.md)
+- [Tasks with several slots pass their user's `--max-slots` and share](wide-tasks-pass-max-slots.md)
+- [Two writes of many files to the top of a bucket stop the scheduler](wide-writes-freeze-the-scheduler.md)
 - [A plugin that had been withdrawn failed the next task](withdrawn-plugin-fails-a-task.md)
 - [A script that prints much and exits in a long outage counts as lost](wordy-script-is-lost-in-a-long-outage.md)
 - [A worker that was given an address joins the cluster in a scheduler file](worker-ignores-its-address.md)
 - [A restore of a newer backup after an older one can bring back a revoked token](worker-vouches-for-an-unknown-token.md)
 - [Two workers with one contact address evict each other for ever](workers-at-one-address-evict-each-other.md)
 - [A task's working folder and NumPy error settings reach another client's tasks](working-folder-reaches-another-client.md)
+- [A write in a `once` task waits for that task](write-in-a-once-task-waits-for-itself.md)
+- [Some writes still clear their own input](write-still-clears-its-own-input.md)
 - [A write to one column changed its copy](write-to-a-column-changes-its-copy.md)
 - [Dask's writers failed on `simplecache::` and `filecache::` paths](writers-fail-on-caching-file-systems.md)
 - [A task that writes a file is refused where one like it has just run](writing-task-is-refused-on-a-small-spill-disk.md)
@@ -1006,6 +1228,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [XGBoost can't train on a cluster that is not on loopback](xgboost-fails-off-loopback.md)
 - [Writes to one Zarr chunk by integer overwrote each other](zarr-integer-regions-race.md)
 - [A Zarr update in place applies twice after a `persist`](zarr-update-applies-twice.md)
+- [At its limit of open files, a paged task gets old numbers for zeros](zeros-are-stale-without-descriptors.md)
 - [A zip archive got no chunks](zip-archive-gets-no-chunks.md)
 - [A thousand zombies hid a program from the guard](zombies-blind-the-guard.md)
 
