@@ -27,6 +27,10 @@ since. Many end with "The rules in detail", which is kept current. [The docs](..
 | [looping-clients](looping-clients.md) | A client that takes results one at a time | |
 | [laptops](laptops.md) | A client on macOS or Windows, behind a firewall | |
 | [names-of-tasks](names-of-tasks.md) | One name for a task, for restarted scripts and the cache | |
+| [what-a-name-does-not-cover](what-a-name-does-not-cover.md) | Keeping no cached result that read more than its name has | |
+| [a-process-remembers](a-process-remembers.md) | Counting all that a process has looked at | |
+| [one-version-of-a-module](one-version-of-a-module.md) | Running a module as it was at the submission | |
+| [resuming-scripts](resuming-scripts.md) | A restarted script resumes whole, or starts over whole | |
 
 ## The scheduler
 
@@ -52,6 +56,7 @@ since. Many end with "The rules in detail", which is kept current. [The docs](..
 | [sick-machines](sick-machines.md) | Giving slow machines less work, and finding a slow link in an exchange | |
 | [gangs-and-resources](gangs-and-resources.md) | Tasks that need more than a slot | |
 | [full-cluster](full-cluster.md) | Quotas, and who gets the last of the room | |
+| [giving-up-for-room](giving-up-for-room.md) | When a job is given up for want of room | |
 | [wide-night](wide-night.md) | A join of 300,000 files | |
 | [tails](tails.md) | Reads that nobody stole, and levelling by machine | |
 
@@ -94,6 +99,7 @@ since. Many end with "The rules in detail", which is kept current. [The docs](..
 | [column-encodings](column-encodings.md) | Short forms for a shuffle's columns | |
 | [shared-dictionaries](shared-dictionaries.md) | Categories in a shuffle | |
 | [batches](batches.md) | Partitions that are larger than a worker | |
+| [exact-operations](exact-operations.md) | Cutting only what is listed as exact | |
 | [group-by-kernels](group-by-kernels.md) | Numbering and adding up a group-by's rows | |
 | [text-kernels](text-kernels.md) | Numbering and sorting text | |
 | [several-links](several-links.md) | Several links to each holder of a shuffle's blocks, and what limits a join | |
@@ -105,6 +111,7 @@ since. Many end with "The rules in detail", which is kept current. [The docs](..
 | [inputs-and-grants](inputs-and-grants.md) | Pristine inputs, and the first way of holding a task to its grant | Hot objects, by [hot-values](hot-values.md); the limit and its shortages, by [waiting-for-memory](waiting-for-memory.md) |
 | [child-processes](child-processes.md) | The first way of holding a task's children to the cap | All, by [waiting-for-memory](waiting-for-memory.md) and [guard](guard.md) |
 | [waiting-for-memory](waiting-for-memory.md) | The gate, at which a task waits for memory | [guard](guard.md) now stands behind it, and [process-tree](process-tree.md) limits each wait |
+| [whole-transfers](whole-transfers.md) | Whole reads and writes under the gate's signals | |
 | [guard](guard.md) | Holding tasks to the cap from outside | |
 | [counting-page-faults](counting-page-faults.md) | Checking memory that no call announces, by page faults | |
 | [forking-parent](forking-parent.md) | Set-up that runs once a worker | Who sees it, by [process-tree](process-tree.md); reseeding, by [hot-values](hot-values.md) |
@@ -144,6 +151,8 @@ since. Many end with "The rules in detail", which is kept current. [The docs](..
 | [truces](truces.md) | Leases that outlast the scheduler | |
 | [stopping](stopping.md) | Stopping a run so that it commits nothing | |
 | [writers](writers.md) | Whole files, each row once, and marks on tasks | |
+| [later-writes-wait](later-writes-wait.md) | A write waits for the earlier writers of its target | |
+| [native-requests](native-requests.md) | Requests from native code | |
 | [write-intents](write-intents.md) | Stopping a lost writer's next run before it applies an update twice | |
 | [using-the-notice](using-the-notice.md) | A stopping worker waits for a replacement | |
 
@@ -158,6 +167,7 @@ since. Many end with "The rules in detail", which is kept current. [The docs](..
 | [upgrading-once](upgrading-once.md) | Upgrading an old folder as it is opened | |
 | [saving-a-loop](saving-a-loop.md) | Saving a result in place of its lineage | |
 | [standby](standby.md) | A scheduler that outlives its machine | |
+| [who-may-lead](who-may-lead.md) | One pure function that says who may lead | |
 | [finding-the-scheduler-again](finding-the-scheduler-again.md) | A second route to it, and look-ups that back off | |
 | [waiting-for-an-operator](waiting-for-an-operator.md) | When no rule can tell an old state from the latest | |
 | [backups](backups.md) | Backups without a pause | |

@@ -22,3 +22,17 @@ test's process before and after: context variables, the environment, `sys.path`,
 | A superseded scheduler's link was seen to close 2 ms after it had exited, which passed for an eviction | The fault harness | Note when it had gone |
 
 Half were the product's. The stuck task looked like a timeout on starved cores, until the test printed what each worker had.
+
+**A second search.** The suite ran four times with its files in other orders (`--shuffle`), beside other work at about twice as many
+processes as cores.
+
+| Cause | In | Remedy |
+|---|---|---|
+| [A trim was charged to its task](bugs/trim-is-charged-to-its-task.md) | The product | Fixed |
+| [A program outgrew its paging parent](bugs/program-outgrows-its-paging-parent.md) | The product | Fixed: 4 of 80 runs failed, and then 0 of 112 |
+| [`up` lost a port](bugs/up-loses-its-ports.md) | The product | Fixed |
+| [An interrupted worker printed tracebacks](bugs/interrupted-worker-prints-tracebacks.md) | The product | Fixed |
+| [An archive named its own machine](bugs/upgrade-test-needs-its-own-machine.md) | A test | Give that worker up |
+| Dask's threads shared a plugin's SQLite connection | A test | A lock |
+| Scripts got `WrongToken` from the shared cluster, in one run | Not shown. No test leaves a token set, which is now checked. A scheduler in another network namespace can publish one under the same port | They are given the token |
+| A stuck task's neighbours in `test_board.py` had not ended after 120 s, in one run | Not traced. It passed 48 of 48 times, four at once on two busy cores | None |

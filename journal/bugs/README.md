@@ -8,6 +8,7 @@ Worst first.
 
 - [A write that runs inside a failed job's task overwrites the rerun](write-inside-a-task-names-no-target.md)
 - [A killed run's request can arrive late through any client but s3fs's](killed-runs-request-through-arrow.md)
+- [A restarted script skips its writers if it clears over a connection that is not seen](scripts-other-connections-are-unseen.md)
 - [A resumed script that reads how much is left takes finished tasks for the rest](resumed-script-counts-what-is-left.md)
 - [A script that starts over repeats files that its tasks name at random](starting-over-repeats-a-random-name.md)
 - [A restarted script's plugin clears its tasks' rows before the script is refused](plugin-clears-before-it-is-judged.md)

@@ -1,6 +1,8 @@
 """Restarted scripts that still lose or repeat something."""
 
 import os
+import socket
+import threading
 
 import pytest
 
@@ -54,3 +56,27 @@ def test_a_file_with_a_random_name_is_written_once(succeeds, tmp_path):  # noqa:
         "lose()",
     )
     assert len(os.listdir(tmp_path / "parts")) == 1
+
+
+@bug("scripts-other-connections-are-unseen")
+def test_a_script_that_clears_over_a_unix_socket(succeeds, tmp_path):  # noqa: F811
+    def serve():
+        while (command := server.recv(99)) != b"end":
+            rows[:] = [] if command == b"clear" else [*rows, command]
+
+    rows, address = [], f"\0rows {os.getpid()}"
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as server:
+        server.bind(address)
+        (serving := threading.Thread(target=serve, daemon=True)).start()
+        is_done = succeeds(
+            "def send(command):",
+            "    import socket",
+            "    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as link:",
+            f"        link.sendto(command, {address!r})",
+            "send(b'clear')",
+            "client.submit(send, b'fill').result()",
+            "lose()",
+        )
+        server.sendto(b"end", address)
+        serving.join()
+    assert rows == [b"fill"] or not is_done
