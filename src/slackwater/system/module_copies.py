@@ -77,6 +77,9 @@ class Copies:
                 return read(copy) if os.stat(copy).st_size else b"\n"  # which runs the same
         return b""
 
+    def has(self, path: str) -> bool:
+        return bool(self._changes(path))
+
     def has_other_than(self, path: str, source: bytes, then: int) -> bool:
         """Among those that may have been current at that time, or since."""
         changes = self._changes(path)

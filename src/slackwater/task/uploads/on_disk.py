@@ -99,12 +99,13 @@ class OnDisk:
         self._submitted = inf
 
     def _mark(self, place: str) -> None:
-        """Not a file whose time the task has set or kept, as a copy's may be."""
+        """One whose time the task has set or kept, as a copy's, only if it may be imported."""
         began = writes.page.began if writes.page else 0
+        searched = tuple(os.path.join(os.path.realpath(each), "") for each in sys.path)
         for path in (each for each in code_paths(place) if each.endswith(".py")):
             with suppress(OSError), writes.exempt():
                 made = (status := os.stat(path)).st_mtime_ns
-                if made >= began:
+                if made >= began or path.startswith(searched) or self._copies.has(path):
                     os.utime(path, ns=(status.st_atime_ns, made - made % _MILLISECOND + _MARK))
 
     def is_source(self, path: str) -> bool:
