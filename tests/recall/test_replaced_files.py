@@ -9,7 +9,6 @@ from .test_old_answers import bug, desk, idle  # noqa: F401
 from .test_restarts import STARTS_OVER, night, shared_fleet  # noqa: F401
 
 
-@bug("module-copied-with-its-time-is-passed-over")
 def test_a_task_imports_the_module_that_the_task_before_it_copied_in(desk):  # noqa: F811
     def use(_):
         sys.modules.pop("old_rates", None)

@@ -101,11 +101,10 @@ class OnDisk:
     def _mark(self, place: str) -> None:
         """One whose time the task has set or kept, as a copy's, only if it may be imported."""
         began = writes.page.began if writes.page else 0
-        searched = tuple(os.path.join(os.path.realpath(each), "") for each in sys.path)
         for path in (each for each in code_paths(place) if each.endswith(".py")):
             with suppress(OSError), writes.exempt():
                 made = (status := os.stat(path)).st_mtime_ns
-                if made >= began or path.startswith(searched) or self._copies.has(path):
+                if made >= began or self._copies.has(path) or _is_on_import_path(path):
                     os.utime(path, ns=(status.st_atime_ns, made - made % _MILLISECOND + _MARK))
 
     def is_source(self, path: str) -> bool:
@@ -221,6 +220,11 @@ def _is_tasks_work(path: str, status: os.stat_result) -> bool:
     changed = map(os.fsdecode, writes.page.changed.listed() if writes.page else ())
     places = {each for at in (path, os.path.realpath(path)) for each in (at, *folders_above(at))}
     return not places.isdisjoint(changed)
+
+
+def _is_on_import_path(path: str) -> bool:
+    root = next((e for e in folders_above(path) if not os.path.exists(f"{e}/__init__.py")), "")
+    return root in map(os.path.realpath, sys.path)
 
 
 def _is_import(loader: Any) -> bool:
