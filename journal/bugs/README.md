@@ -45,6 +45,8 @@ Worst first.
 - [A small script can be killed for memory on a small, busy worker](script-is-refused-though-it-fits.md)
 - [Shuffles in a row fail under constant losses, with little disk and no store](shuffles-with-little-room-never-end.md)
 - [A loop of persists keeps every task, if the state folder has no room for its results](large-loop-keeps-every-task.md)
+- [A task that replaces a file and reads it back keeps its script from starting over](reading-a-replaced-file-back-fails-a-restart.md)
+- [A script that only reads pages through httpx's `AsyncClient` fails at its restart](reading-through-async-httpx-fails-a-restart.md)
 - [A deployment fails a job's later import of a module that it left the same](redeploy-fails-an-unchanged-module.md)
 - [A task that a client holds may not write while its dropped parent runs](held-child-may-not-write.md)
 - [An overwrite raises the error of a persisted partition that it does not write](unused-partition-fails-an-overwrite.md)
@@ -587,6 +589,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [On pandas 2.2, a shuffled merge's columns shared other blocks than Dask's](merged-blocks-differ-on-pandas-2.md)
 - [A write of over a million parts is refused](million-parts-cannot-be-written.md)
 - [A worker whose preload failed ran tasks without it](misspelt-preload-is-accepted.md)
+- [A module that a task copies in with its time is passed over for the old one](module-copied-with-its-time-is-passed-over.md)
 - [Scripts and tasks' clients hang when the scheduler moves to another address](moved-scheduler-hangs-scripts.md)
 - [A scheduler that comes back at another address waits for its former self](moved-scheduler-waits-for-itself.md)
 - [A failed name look-up ended a worker as it reconnected](name-lookup-ends-worker.md)
