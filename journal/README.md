@@ -192,6 +192,7 @@ since. Many end with "The rules in detail", which is kept current. [The docs](..
 
 | Entry | Subject | Since replaced |
 |---|---|---|
+| [cost-of-exactness](cost-of-exactness.md) | What the fixes of silent losses cost the main job | |
 | [first-cluster](first-cluster.md) | The first working cluster, as a baseline | Its figures, by [the benchmarks](../docs/benchmarks.md) |
 | [benchmark-table](benchmark-table.md) | One repeatable table with floors, and version 0.3 beside 0.2 | |
 | [earlier-figures](earlier-figures.md) | Version 0.2 beside Dask, and other figures from earlier commits | Some rows, by [the benchmarks](../docs/benchmarks.md) |
