@@ -32,6 +32,7 @@ processes as cores.
 | [A program outgrew its paging parent](bugs/program-outgrows-its-paging-parent.md) | The product | Fixed: 4 of 80 runs failed, and then 0 of 112 |
 | [`up` lost a port](bugs/up-loses-its-ports.md) | The product | Fixed |
 | [An interrupted worker printed tracebacks](bugs/interrupted-worker-prints-tracebacks.md) | The product | Fixed |
+| [An oversized shuffle was judged by its latest block](bugs/oversized-shuffle-is-not-named.md) | The product | Fixed |
 | [An archive named its own machine](bugs/upgrade-test-needs-its-own-machine.md) | A test | Give that worker up |
 | Dask's threads shared a plugin's SQLite connection | A test | A lock |
 | Scripts got `WrongToken` from the shared cluster, in one run | Not shown. No test leaves a token set, which is now checked. A scheduler in another network namespace can publish one under the same port | They are given the token |

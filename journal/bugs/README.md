@@ -656,6 +656,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [One user's `replicate` filled another's quota](others-copies-fill-my-quota.md)
 - [Another user's task destroyed a result that stayed in its process](others-task-destroys-unpicklable-result.md)
 - [A task that raised while the scheduler was away ran again](outage-repeats-a-task-that-raised.md)
+- [A shuffle that is too large can fail late, and without its size](oversized-shuffle-is-not-named.md)
 - [A task waited for ever behind a stuck one, beside idle workers](overtaken-task-waits-behind-a-stuck-one.md)
 - [A job with its own store clears the client's](overwrite-clears-the-clients-store.md)
 - [`overwrite=True` deleted the job's own input](overwrite-deletes-its-own-input.md)

@@ -33,6 +33,7 @@ from slackwater.protocol.workers import Locate
 
 LARGEST_OUTPUT = 0.8  # of a cap, for one that no worker could gather on its disk
 SKEWED = 3  # times the median output
+FILLED = 0.4  # of all capacity, below which no exchange is blamed for a full cluster
 MARGIN = 1.5  # times all capacity, that an exchange's blocks must point to for it to fail at once
 REST_SECONDS_A_BLOCK = 2e-5  # between two reviews of an exchange, each of which looks at them all
 MEASURED_AT_ONCE = 12_000  # results, each of which takes about 8 µs to finish
@@ -215,19 +216,21 @@ class Exchanges:
         if self._away and not self._failures.absences.may_bring_room:
             lately = self._cluster.now - self._cluster.settings.full_timeout
             self._away = {name: each for name, each in self._away.items() if each[0] > lately}
-        if self._cluster.stored > NEARLY_FULL * self._cluster.capacity > 0:
-            self._fail_if_too_large()
+        if self._cluster.stored > FILLED * self._cluster.capacity > 0:
+            self._fail_any_too_large()
 
-    def _fail_if_too_large(self) -> None:
-        """Looks at the exchange that some worker's latest result is a block of.
+    def _fail_any_too_large(self) -> None:
+        """Looks at the exchanges that some worker's oldest and latest results are blocks of.
+        The latest may be of a team that has only just begun."""
+        held = [w.held.values() for w in self._cluster.workers.values() if w.held]
+        for ends in (next(iter(each)) for each in held), (next(reversed(each)) for each in held):
+            users = (each.dependents[0] for each in ends if each.dependents)
+            if task := next((t for t in users if t.sections and t.state == WAITING), None):
+                self._fail_if_too_large(task)
 
-        Room that may come back counts: that of workers which have just left, and of full disks.
-        """
+    def _fail_if_too_large(self, task: Task) -> None:
+        """Room that may come back counts: that of workers which have left, and of full disks."""
         cluster = self._cluster
-        latest = (next(reversed(w.held.values())) for w in cluster.workers.values() if w.held)
-        users = (each.dependents[0] for each in latest if each.dependents)
-        if (task := next((t for t in users if t.sections and t.state == WAITING), None)) is None:
-            return
         if cluster.settings.store and not task.group.session.principal.kept_quota:
             return  # its blocks overflow there
         made = [block.size for block in task.deps if block.ready]
@@ -236,7 +239,11 @@ class Exchanges:
         capacity = sum(map(_most_room, cluster.workers.values()))
         capacity += sum(each[1] for name, each in self._away.items() if name not in cluster.workers)
         # The partitions to come may be empty, so no estimate counts until its job fills the room.
-        is_full = min(size, task.group.job.held) > NEARLY_FULL * capacity
+        # Workers that have run out show that too, as tasks take some of what counts as room.
+        has_run_out = all(each.health.out_of_room for each in cluster.workers.values())
+        is_full = (
+            min(size, task.group.job.held) > (FILLED if has_run_out else NEARLY_FULL) * capacity
+        )
         if is_full and size * len(task.deps) > MARGIN * capacity * len(made):
             text = f"is a shuffle of about {size * len(task.deps) // len(made) // MIB:,} MiB, and "
             text += f"the workers' memory and disks hold {capacity // MIB:,} MiB"
