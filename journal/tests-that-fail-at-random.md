@@ -34,6 +34,8 @@ processes as cores.
 | [An interrupted worker printed tracebacks](bugs/interrupted-worker-prints-tracebacks.md) | The product | Fixed |
 | [An oversized shuffle was judged by its latest block](bugs/oversized-shuffle-is-not-named.md) | The product | Fixed |
 | [An archive named its own machine](bugs/upgrade-test-needs-its-own-machine.md) | A test | Give that worker up |
+| [A task process began too large](bugs/task-process-begins-too-large.md) | The product | Fixed |
+| `test_streaming.py` counted a shared client's futures, and the count never came back | Likely a test: earlier tests' futures may go meanwhile. Not reproduced | It compares the keys |
 | Dask's threads shared a plugin's SQLite connection | A test | A lock |
 | Scripts got `WrongToken` from the shared cluster, in one run | Not shown. No test leaves a token set, which is now checked. A scheduler in another network namespace can publish one under the same port | They are given the token |
 | A stuck task's neighbours in `test_board.py` had not ended after 120 s, in one run | Not traced. It passed 48 of 48 times, four at once on two busy cores | None |

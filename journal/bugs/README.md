@@ -1110,6 +1110,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task's `sys.exit` ended the user's program](task-exits.md)
 - [A task-local class's connection keeps its instances from being fetched](task-local-connection-strands-a-result.md)
 - [A running task or script loses its own client in a cut that its lease outlasts](task-loses-its-session-in-a-cut.md)
+- [A task process began too large](task-process-begins-too-large.md)
 - [A task that rewrapped stdout sent later logs into users' files](task-rewraps-stdout.md)
 - [Tasks that have written a line can fail for memory, though each fits its worker alone](task-that-has-written-fails-though-it-fits.md)
 - [A task waits for its worker's sick disk, though a sound worker has its input too](task-waits-for-sick-disk-beside-sound-copy.md)

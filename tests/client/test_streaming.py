@@ -58,13 +58,15 @@ def after(client, request):
 
 def test_leaving_the_loop_lets_go_of_the_rest_but_not_of_the_users_own(client, after):
     kept = client.persist(dd.from_pandas(FRAME, npartitions=5))
-    before = len(client.futures)
+    before = set(client.futures)  # of which earlier tests' may yet go
     never = db.from_sequence([0, 1], npartitions=2).map(lambda n: n and Event(after).wait())
     for collection in never, kept:
         batches = client.iter_batches(collection)
         next(batches)
         batches.close()
-    eventually(lambda: len(client.futures) == before)  # a fetch that is under way ends first
+    eventually(lambda: set(client.futures) <= before)  # a fetch that is under way ends first
+    own = {future.key for future in client.futures_of(kept)}
+    assert len(own) == 5 and own <= set(client.futures)
     assert client.compute(kept.n.sum()).result() == FRAME.n.sum()
 
 

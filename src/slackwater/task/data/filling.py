@@ -5,8 +5,8 @@ from __future__ import annotations
 import mmap
 import sys
 import weakref
+from _queue import SimpleQueue  # `queue` would add a native module to every task process
 from collections.abc import Iterator
-from queue import SimpleQueue
 from typing import Any
 
 from xxhash import xxh3_64

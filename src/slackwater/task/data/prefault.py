@@ -10,9 +10,9 @@ import _thread
 import contextlib
 import mmap
 import time
+from _queue import SimpleQueue  # `queue` would add a native module to every task process
 from collections.abc import Callable, Iterator
 from functools import partial
-from queue import SimpleQueue
 
 from slackwater.config.limits import MIB
 from slackwater.system import pages

@@ -6,13 +6,13 @@ import contextlib
 import ctypes
 import gc
 import os
-import queue
 import re
 import socket
 import sys
 import threading
 import time
 import weakref
+from _queue import SimpleQueue  # `queue` would add a native module to every task process
 from pathlib import Path
 from typing import Any
 
@@ -158,7 +158,7 @@ def _forget_pool_threads() -> None:
         gc.unfreeze()
         for pool in gc.get_referrers(*_with_subclasses(module.ThreadPoolExecutor)):
             if issubclass(type(pool), module.ThreadPoolExecutor):
-                pool._threads, pool._work_queue = set(), queue.SimpleQueue()
+                pool._threads, pool._work_queue = set(), SimpleQueue()
                 pool._idle_semaphore = threading.Semaphore(0)
         gc.freeze()
 
