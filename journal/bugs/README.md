@@ -18,6 +18,7 @@ Worst first.
 - [A folder that is rolled back unmarked can hide a later standby](unmarked-old-folder-hides-a-later-standby.md)
 - [Bits that flip in a page file change a paged task's memory](damaged-page-file-goes-unnoticed.md)
 - [A worker that first imports a module after an edit gives the new version to an older job](late-worker-imports-a-later-edit.md)
+- [An edit of a module just after a job's submission can reach that job](prompt-edit-reaches-a-job.md)
 - [The tasks that a task submits run a later edit of a module than it does](tasks-own-tasks-run-a-later-edit.md)
 - [A module that set-up imported from the workers' disk keeps its old version after `restart`](set-ups-module-keeps-its-old-version.md)
 - [A job runs the module that the job before it generated](job-keeps-the-last-jobs-generated-module.md)
