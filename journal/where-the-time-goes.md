@@ -172,3 +172,9 @@ the post-quantum exchange. Fewer links would serve everyone: one to each machine
 | About 20 | The scheduler's one core | Fewer than seven tasks for each file |
 
 The last figure is what the others leave. Each size has been run once, on hosts with other tenants, so the 27 s between the first and third runs may be the day's.
+
+## Twenty machines, before and after the work on waiting
+
+**The question.** What does each change to the gathers, the tails, the broadcast and the verdict on sick machines gain, where links and
+disks are real and machines differ? One machine shows neither a link's limit nor a slow neighbour. Twenty machines of eight workers is the
+smallest fleet on which shuffles go by machine and the goals for sick machines were set. The old build runs in turn with the new.
