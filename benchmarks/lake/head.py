@@ -59,7 +59,7 @@ def lead(options: Namespace, listener: Listener) -> dict[str, Any]:
                 run = _run(options, listener, scheduler.pid)
             finally:
                 scheduler.send_signal(signal.SIGINT)
-        return run | {"slots": json.loads(Path(folder, "slots").read_text())}
+        return run | json.loads(Path(folder, "slots").read_text())
 
 
 def _run(options: Namespace, listener: Listener, scheduler: int) -> dict[str, Any]:

@@ -66,7 +66,8 @@ def _core_seconds(root: int) -> float:
 
 
 def run_scheduler(log: str, arguments: list[str]) -> None:
-    """An ordinary scheduler, which also writes down each worker's reports of its slots' time."""
+    """An ordinary scheduler, which also writes down each worker's reports of its slots' time, and
+    what becomes of hot results' copies."""
     from slackwater.cli import main
     from slackwater.core.scheduler.accounts.keeping import Accounts
 
@@ -82,10 +83,34 @@ def run_scheduler(log: str, arguments: list[str]) -> None:
             rows.append((worker.name, *named, now - each.began, now - each.ended, *times))
 
     rows, Accounts.spent = [], spent
+    copies = _record_copies()
     try:
         main(["scheduler", *arguments])
     finally:
-        Path(log).write_text(json.dumps(rows))
+        Path(log).write_text(json.dumps({"slots": rows, "copies": copies}))
+
+
+def _record_copies() -> list[tuple]:
+    """Rows of the time, the event, the result's name and size, the worker and its sender."""
+    from slackwater.core.replicas.transfers import Transfers
+
+    def record(method: str, event: str) -> None:
+        def recorded(transfers, result, *others, **named):
+            if result.hot and result.size >= 2**20:
+                worker = next(each for each in others if hasattr(each, "incoming"))
+                sender = others[1] if event == "source" else worker.incoming.get(result.key)
+                names = worker.name, sender.name if sender else ""
+                rows.append((time.time(), event, result.name, result.size, *names))
+            return real(transfers, result, *others, **named)
+
+        real = getattr(Transfers, method)
+        setattr(Transfers, method, recorded)
+
+    rows = []
+    events = {"_start": "source", "_blame": "complaint", "gained": "held", "lost": "lost"}
+    for method, event in events.items():
+        record(method, event)
+    return rows
 
 
 if __name__ == "__main__":

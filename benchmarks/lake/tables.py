@@ -20,6 +20,7 @@ from benchmarks.lake.meters import Reading
 GIB = 2**30
 DOING = ["running", "copies", "disk", "memory", "starting"]
 PHASES = "Read, merge and keep", "Group and fit", "Score and write"
+FETCH, COUNTED = ("source", "held"), ("source", "complaint", "lost")
 
 
 class Night:
@@ -108,6 +109,23 @@ class Night:
             where = {"Machines": str(len(ends)), "First": f"{group.a.min():.1f}"}
             yield {"Tasks": name[:40]} | where | _ends(ends) | spent
 
+    def broadcasts(self) -> Iterator[dict[str, str]]:
+        columns = ["at", "event", "result", "size", "worker", "sender"]
+        events = pd.DataFrame(self.record.get("copies", []), columns=columns)
+        events["at"] -= self.record["began"]
+        for (name, size), own in events.groupby(["result", "size"]):
+            counts = own.event.value_counts()
+            asked, held = (own[own.event == e].groupby("worker")["at"].min() for e in FETCH)
+            if asked.empty or held.empty:
+                continue
+            times = asked.quantile([0, 0.5, 1])
+            yield (
+                {"Hot result": f"{name[:40]}, {size >> 20} MiB", "Workers": str(len(held))}
+                | {"First, half, last asked": ", ".join(f"{each:.1f}" for each in times)}
+                | _ends(held)
+                | {"Sources, complaints, drops": ", ".join(str(counts.get(e, 0)) for e in COUNTED)}
+            )
+
 
 def _ends(ends: pd.Series) -> dict[str, str]:
     return {"Half, 90%, last": ", ".join(f"{each:.1f}" for each in ends.quantile([0.5, 0.9, 1]))}
@@ -121,8 +139,8 @@ def _table(rows: list[dict[str, str]]) -> str:
 
 def describe(record: dict[str, Any]) -> str:
     night = Night(record)
-    tables = (night.phases(), night.groups()) if record["slots"] else ()
-    return "\n\n".join([*night.summary(), *(_table(list(rows)) for rows in tables)])
+    tables = (night.phases(), night.groups(), night.broadcasts()) if record["slots"] else ()
+    return "\n\n".join([*night.summary(), *map(_table, filter(None, map(list, tables)))])
 
 
 if __name__ == "__main__":
