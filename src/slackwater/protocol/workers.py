@@ -193,10 +193,11 @@ class Source(Message):
 
 
 class Awaited(Message):
-    """The addresses of workers that have lately kept this one's gathering waiting."""
+    """The addresses of workers that have lately kept this one waiting for their bytes."""
 
     senders: list[str]
     answered: list[str]  # those of them whose bytes have just come, so that they are alive
+    relayed: list[str] = []  # those that it has lately read through the scheduler, late or not
 
 
 class Acquire(Message):

@@ -45,6 +45,7 @@ class WorkerStatus:
     pace: float = 1.0  # its latest tasks' time over their siblings',
     pace_lapses: float = 0.0  # and until when that is held against it
     one_slow_task: bool = False  # is all that its pace rests on, so the task may be to blame
+    overdue: float = 0.0  # seconds that tasks lost here by its fault, until its machine is charged
     computing: float = 0.0  # the share of its running tasks that lately wanted a core
     fetched_far: bool = False  # from another machine, so its network rate is that of the link
     stray_slots: int = 0
