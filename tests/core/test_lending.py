@@ -114,6 +114,17 @@ def test_a_writer_ends_with_no_slot_and_its_process_then_waits_for_one():
     assert node.running == [3] and not any(each.has_lent for each in node.machine.slots.all)
 
 
+@pytest.mark.parametrize("for_good", [False, True])
+def test_one_that_has_acted_lends_its_slot_only_if_it_will_not_need_it_again(for_good):
+    node = with_a_reader()
+    node.finishes(0)
+    node.tell(Acted(writer := index_of(node, 3)))
+    node.run(4)
+    node.says(writer, Away(for_good))
+    node.settle()
+    assert node.running == [3, 4][: 1 + for_good]
+
+
 def test_one_that_has_had_an_effect_goes_on_at_once_and_so_is_never_started_again():
     node = with_a_reader()
     node.tell(Acted(0))

@@ -220,6 +220,8 @@ class Secede(Message):
 class Away(Message):
     """A task waits for storage. It runs no more of a user's code, unless Back has been answered."""
 
+    for_good: bool = False  # it waits only for its commit, and will send no Back
+
 
 class Back(Message):
     """Granted answers this, once the task has a slot."""

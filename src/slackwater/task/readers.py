@@ -135,7 +135,7 @@ class Readers:
                     return True  # it has yet to encode its chunk
                 else:
                     self._link.has_left_slot = True
-                self._link.send(Away())
+                self._link.send(Away(for_good=self._link.has_left_slot))
             return thread != main
         finally:
             self._link.lock.release()

@@ -45,11 +45,12 @@ class Lending:
         self._in_all = self._latest = self._moved_at = self._ticked_at = 0.0
         self._unserved = 0.0  # seconds for which readers have waited, and none has had a slot
 
-    def away(self, slot: Process) -> None:
-        """Only one that could start again at no other cost lends."""
+    def away(self, slot: Process, for_good: bool) -> None:
+        """One that will need a slot again lends only if it could start again at no other cost."""
         if (task := slot.task) is None or task.run.group in self._barred:
             return
-        if not (task.is_tied or task.run.sets_up or task.reasons or slot.is_irreplaceable):
+        is_tied = task.is_tied and not for_good
+        if not (is_tied or task.run.sets_up or task.reasons or slot.is_irreplaceable):
             self.is_on, self._away[slot] = True, (task, now := self._store.now)
             if task not in self._waited:
                 self._is_prompt[task.run.group] = now - slot.started < PROMPT_SECONDS

@@ -129,7 +129,7 @@ class Tasks:
                 self._slots.reserve_for_client(slot)
                 self.board.clear()  # or it would go on to other clients' tasks
             case process.Away():
-                self.lending.away(slot)
+                self.lending.away(slot, message.for_good)
             case process.Back():
                 self.lending.back(slot)
             case process.MayGoOn():
