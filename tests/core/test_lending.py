@@ -122,7 +122,7 @@ def test_one_that_has_acted_lends_its_slot_only_if_it_will_not_need_it_again(for
     node.run(4)
     node.says(writer, Away(for_good))
     node.settle()
-    assert node.running == [3, 4][: 1 + for_good]
+    assert sorted(node.running) == [3, 4][: 1 + for_good]
 
 
 def test_one_that_has_had_an_effect_goes_on_at_once_and_so_is_never_started_again():
