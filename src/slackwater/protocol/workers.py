@@ -198,6 +198,7 @@ class Awaited(Message):
     senders: list[str]
     answered: list[str]  # those of them whose bytes have just come, so that they are alive
     relayed: list[str] = []  # those that it has lately read through the scheduler, late or not
+    rate: float = 0.0  # bytes a second of its prompt requests, while any was under way; or 0
 
 
 class Acquire(Message):
