@@ -124,6 +124,19 @@ def test_a_small_result_goes_down_a_tree_since_a_long_chain_would_take_longer():
     assert broadcast(cluster_of(500), size=8 * MIB) < 500 * PIECE_BYTES / LINK
 
 
+def test_a_table_reaches_a_fleet_in_few_hops_though_each_takes_a_while():
+    stage = cluster_of(250)
+    stage.network.latency = 0.02
+    assert broadcast(stage, size=144 * MIB) < 250 * 0.02
+
+
+def test_machines_that_have_finished_take_over_the_rest_of_a_slow_chain():
+    stage = cluster_of(100)
+    stage.network.latency = 0.04  # so that its hops take 6 s
+    assert broadcast(stage, size=400 * MIB) < 6.5
+    assert len(stage.attempts) == 99
+
+
 def test_a_bad_byte_is_caught_where_it_enters_and_reaches_no_holder():
     stage = cluster_of(6)
     stage.garbled = 1.0

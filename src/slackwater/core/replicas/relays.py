@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections import Counter, defaultdict
 from collections.abc import Container
+from heapq import heappop, heappush
 from itertools import chain, islice
 
 from slackwater.core.replicas.tuning import RECEIVERS, SENDERS_COMPARED
@@ -38,6 +39,9 @@ class Relays:
         self._accusers: dict[End, End] = {}  # the first that each was too slow for
         self._lagged: defaultdict[End, set[End]] = defaultdict(set)  # whom each lagged behind
         self._unserved: set[Worker] = set()  # receivers that have heard nothing from a sender
+        # Where each zone's line would best be cut: a heap, with its half first, then its quarters.
+        self._cuts: defaultdict[str, list[tuple[int, int, Worker]]] = defaultdict(list)
+        self._lengths: Counter[str] = Counter()
 
     def add(self, worker: Worker) -> None:
         self._members.setdefault(worker.host, {})[worker] = None
@@ -57,6 +61,9 @@ class Relays:
             self._senders[receiver] = sender
             self._followers.setdefault(sender.address, {})[receiver] = None
             self._count(sender, receiver, +1)
+            if sender.host != receiver.host and self._key not in sender.held:
+                place = self._lengths[receiver.zone] = self._lengths[receiver.zone] + 1
+                heappush(self._cuts[receiver.zone], (-(place & -place), place, receiver))
         self.add(receiver)
 
     def release(self, receiver: Worker) -> None:
@@ -108,6 +115,18 @@ class Relays:
             ),
             default=None,
         )
+
+    def take_over(self, holder: Worker) -> Worker | None:
+        """A receiver for a holder whose link is free, from behind one that is still receiving."""
+        cuts, key = self._cuts[holder.zone], self._key
+        is_free = holder.host in self._exporters[holder.zone] and holder.host not in self._suspects
+        if not is_free or holder not in self._members[holder.host] or key not in holder.held:
+            return None
+        while cuts and not (holder.unreachable or key in holder.on_disk):
+            sender = self._senders.get(receiver := heappop(cuts)[-1])
+            if sender and sender.host != receiver.host and key not in sender.held:
+                return receiver
+        return None
 
     def has_better(self, receiver: Worker, sender: Worker) -> bool:
         """A move is not free: a copy on disk is read from its start, and a far one takes a link."""

@@ -2,7 +2,8 @@
 
 A large result that many want is a *broadcast*: each receiver passes its bytes on as they arrive.
 It enters each zone and machine once, and nobody waits for a turn. Whoever fails or lags goes to the
-end of the line, and those behind it go on from where they were. See journal/broadcast.md.
+end of the line, and those behind it go on from where they were. A machine that has finished takes
+over part of the line. See journal/broadcast.md.
 """
 
 from __future__ import annotations
@@ -77,6 +78,9 @@ class Transfers:
             tree.remove(worker)
             for follower in tree.followers(worker):
                 self._place(result, tree, follower, avoid=worker)
+        else:
+            for holder in filter(None, (sender, worker)):
+                self._share_out(result, tree, holder)
         if not result.hot and not tree.turns:
             del self._trees[key]
 
@@ -157,6 +161,14 @@ class Transfers:
                 self._place(result, tree, follower, avoid=culprit)
             self._place(result, tree, culprit)
 
+    def _share_out(self, result: Result, tree: Relays, holder: Worker) -> None:
+        """Every hop adds its delays, and a slow one sets the pace for all behind it. So a machine
+        that has finished heads a part of the line."""
+        while receiver := tree.take_over(holder):
+            if holder.address not in self._tried.get((receiver, result.key), ()):
+                tree.release(receiver)
+                self._attach(result, tree, receiver, holder)
+
     def _place(
         self,
         result: Result,
@@ -172,12 +184,23 @@ class Transfers:
         if sender is None and avoid and not is_asking and avoid in (result.holders or ()):
             sender = avoid  # there is no better
         sender = sender or self._any_holder(result, receiver)
+        self._attach(result, tree, receiver, sender, is_asking)
+
+    def _attach(
+        self,
+        result: Result,
+        tree: Relays,
+        receiver: Worker,
+        sender: Worker | None,
+        is_asking: bool = False,
+    ) -> None:
         tree.attach(receiver, sender)
         if is_asking or sender is not receiver.incoming[result.key]:
             tree.turns[receiver] = turn = next(self._turns)
             rate = self._cluster.network_rate
             sent = tree.fanout + self._cluster.domains.has_zones
-            share = max(sent, len(receiver.incoming))  # of either end's link
+            streams = sent * max(self._followed[receiver], self._followed[sender or receiver])
+            share = max(streams, len(receiver.incoming))  # of either end's link
             expected = rate / share if result.size > WATCHED_SECONDS * rate else 0.0
             self._start(result, receiver, sender, turn, expected)
 

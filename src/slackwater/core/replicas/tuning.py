@@ -17,7 +17,7 @@ REMEMBERED_DROPS = 256  # for each worker, to notice a copy that goes and comes 
 TREE_BYTES = 2 * MIB  # anything smaller gains nothing from being passed on in pieces
 RECEIVERS = 2  # of one result, for each worker on its own machine; and between machines in a tree
 MOST_FOLLOWED = 8  # broadcasts that one worker takes part in at once; each has a link of its own
-HOP_SECONDS = 0.0004  # that a machine in a chain adds, beyond one piece's time on its link
+HOP_SECONDS = 0.01  # that a busy machine in a chain adds, beyond one piece's time on its link
 WATCHED_SECONDS = 0.5  # on one link; a shorter broadcast is over before a laggard could be moved
 SENDERS_COMPARED = 8  # of the newest holders, which have had least to send
 
