@@ -30,7 +30,15 @@ lazy. The answer waits while any of these is left, for a job whose target is the
 - Unfinished tasks, if a task above their job is still running and is not needed.
 
 A write that an unwanted task has yet to begin has no target to wait for, so its question is refused.
-A `once` task is promised its end, so it is refused only if a later job has written there.
+A `once` task is promised its end, so it is refused only if a later job has written there. A task
+whose client is away is still wanted. If another has written there since, it waits for that client.
+Refusing it would fail a closed laptop's append to a table that others use.
+
+A write that runs on a task's own threads has no job. Making the task connect would add a session for
+each process, so it asks through its worker, as for an intent, and the targets are stored among those.
+That costs each such write one or two commits of the scheduler's, and holds it up while that is away.
+The targets stay the task's until it ends. Since tasks that are merely released have always finished
+such writes, one is refused only as a `once` task is.
 
 It also waits for runs whose job is unknown, and for the leases of workers that have not been back
 since the scheduler restarted. Targets are stored with the job's batches.
@@ -86,7 +94,6 @@ write to end, and then takes it over.
 ## What it does not cover
 
 Users' own writing functions, writes of two connected clients, and a rerun on another cluster.
-[A write that runs inside a task](bugs/write-inside-a-task-names-no-target.md), and one that an absent
-client's task begins after the rerun. Inputs that are read by a user's own function, through a view,
+A write in a task's child process. Inputs that are read by a user's own function, through a view,
 or by xarray from anything but Zarr. A request that has wholly left its machine and is then delayed in the network or the
 store, and [clients other than s3fs's](bugs/killed-runs-request-through-arrow.md).

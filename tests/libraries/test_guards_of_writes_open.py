@@ -19,7 +19,6 @@ def test_a_search_path_in_engine_kwargs_shows_a_jobs_own_input(default):
             rows.to_sql("orders", uri, if_exists="replace", engine_kwargs=options, compute=False)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/held-child-may-not-write.md")
 def test_a_child_that_a_client_holds_may_write_after_its_parent_is_dropped(default, tmp_path):
     def export():
         get_client()

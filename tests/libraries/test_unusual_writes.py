@@ -70,7 +70,6 @@ def test_a_write_waits_for_one_that_a_failed_jobs_task_submitted(default, out):
     assert left or not may_still_write
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/write-inside-a-task-names-no-target.md")
 def test_a_write_that_runs_inside_a_task_names_its_target(default, out):
     def part(_):
         open(f"{out}.began", "w").close()

@@ -117,6 +117,10 @@ def _divert_avro(module: Any) -> None:
 
 def _divert_dask(base: Any) -> None:
     divert(base.get_scheduler, _get_scheduler)
+    if _in_task_process():
+        from slackwater.dask_compat.writing import inside
+
+        inside.install()
 
 
 def _changes_to_distributed() -> Iterator[Change]:

@@ -70,6 +70,8 @@ def with_base_replaced(kind: type, base: type, other: type) -> Any:
 
 def by_name(original: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> dict[str, Any]:
     """A call's arguments as keywords."""
+    while original.__code__ is _call_route.__code__:  # it had been diverted before
+        original = original.__wrapped__
     names = original.__code__.co_varnames[: original.__code__.co_argcount]
     return dict(**dict(zip(names[: len(args)], args, strict=True)), **kwargs)
 

@@ -10,12 +10,17 @@ class Intent(Message):
     """From a task process to its worker, and on to the scheduler. The process waits meanwhile."""
 
     key: int
-    target: int  # a digest of its name
-    digest: int  # of what is to be put there
+    target: int = 0  # a digest of its name
+    digest: int = 0  # of what is to be put there
+    targets: list[str] = []  # instead, of a write that is to run in the task: see `WritersEnded`
+    since: float = 0.0  # as the last answer for those had it
 
 
 class IntentRecorded(Message):
     """The task's first intent for that target is durable."""
 
     intent: Intent
-    is_first: bool  # or the same as the first
+    is_first: bool = True  # or the same as the first
+    left: list[str] = []  # what `targets` must wait for, in which case nothing is recorded
+    since: float = 0.0  # when they were first asked for
+    refusal: str = ""

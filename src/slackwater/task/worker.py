@@ -173,6 +173,14 @@ class Task:
         assert isinstance(answer, IntentRecorded)
         return answer.is_first
 
+    def name_targets(self, targets: list[str], since: float) -> IntentRecorded:
+        """Of a write that is to run in this process."""
+        with self._link.lock:
+            intent = Intent(self.key, targets=targets, since=since)
+            answer = self._link.exchange(intent) if task is self else IntentRecorded(intent)
+        assert isinstance(answer, IntentRecorded)
+        return answer
+
     def leave_with_worker(self, ended: ScriptEnded) -> None:
         self._link.send(ended)
 

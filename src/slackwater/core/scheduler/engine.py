@@ -32,7 +32,7 @@ from slackwater.core.scheduler.tasks.failures import Failures
 from slackwater.core.scheduler.tasks.forgetting import Forgetting
 from slackwater.core.scheduler.tasks.gangs import Gangs
 from slackwater.core.scheduler.tasks.generations import Generations
-from slackwater.core.scheduler.tasks.intents import record_intent
+from slackwater.core.scheduler.tasks.intents import Intents
 from slackwater.core.scheduler.tasks.inventories import Claims
 from slackwater.core.scheduler.tasks.keeping import Keeping
 from slackwater.core.scheduler.tasks.lifecycle import Lifecycle
@@ -185,6 +185,7 @@ class Engine:
             self.second_runs,
             self.retries,
         )
+        self.intents = Intents(cluster, facts)
         self.misfits = Misfits(cluster, members)
         outcomes.failed_on, self.retries.steer = self.misfits.failed, self.misfits.retried
         members.lost_with, outcomes.reroutes = self.misfits.lost, self.misfits.reroutes
@@ -198,7 +199,7 @@ class Engine:
             Acted: lambda _, acted: self.keeping.acted(acted.key),
             workers.Describe: outcomes.describe,
             Restarting: self.second_runs.offspring.restarting,
-            Intent: partial(record_intent, cluster, facts),
+            Intent: self.intents.declared,
             Recorded: self.recording.asked,
             ScriptEnded: lambda _, ended: self.recording.script_ended(ended),
             Renew: self.leases.renew,

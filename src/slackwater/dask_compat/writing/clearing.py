@@ -11,6 +11,8 @@ from inspect import unwrap
 from typing import Any
 
 from dask.base import get_scheduler
+from dask.core import flatten
+from dask.optimization import cull
 
 from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.exchanges.switch import runs_exchanges
@@ -22,7 +24,11 @@ from slackwater.dask_compat.writing.servers import (
     is_one_database,
     is_one_store,
 )
-from slackwater.dask_compat.writing.targets import await_earlier_writers, path_in, target_of
+from slackwater.dask_compat.writing.targets import (
+    await_earlier_writers,
+    path_in,
+    target_of,
+)
 
 
 def install_for_parquet(module: Any) -> None:
@@ -34,7 +40,7 @@ def install_for_arrays(core: Any) -> None:
     divert(core.to_npy_stack, _to_npy_stack)
 
 
-def _client(scheduler: Any = None) -> Any:
+def client_for(scheduler: Any = None) -> Any:
     """The one that will run the write, if that is ours."""
     try:
         get = get_scheduler(scheduler=scheduler)
@@ -44,19 +50,30 @@ def _client(scheduler: Any = None) -> Any:
     return client if runs_exchanges(client) and hasattr(client, "session") else None
 
 
-def _to_parquet(original: Any, /, *args: Any, **kwargs: Any) -> Any:
+def parquet_places(given: dict[str, Any]) -> list[Place]:
+    """Given the arguments of `to_parquet`, which refuses any number but one."""
     from dask.dataframe.io.parquet.arrow import ArrowDatasetEngine
     from fsspec.utils import stringify_path
 
+    find: Any = ArrowDatasetEngine.extract_filesystem
+    path, options = stringify_path(given["path"]), given.get("storage_options")
+    fs, paths, _, _ = find(path, given.get("filesystem"), {}, {}, options)
+    return [(fs, each) for each in paths]
+
+
+def array_place(given: dict[str, Any]) -> Place | None:
+    """Given those of an array's `to_zarr`."""
+    inner = given.get("component") or given.get("name")
+    return zarr_place(given["url"], inner, given.get("storage_options"))
+
+
+def _to_parquet(original: Any, /, *args: Any, **kwargs: Any) -> Any:
     given = by_name(unwrap(original), args, kwargs)
-    if client := _client((given.get("compute_kwargs") or {}).get("scheduler")):
-        find: Any = ArrowDatasetEngine.extract_filesystem
-        path, options = stringify_path(given["path"]), given.get("storage_options")
-        fs, paths, _, _ = find(path, given.get("filesystem"), {}, {}, options)
-        for folder in paths:  # Dask refuses any but one
+    if client := client_for((given.get("compute_kwargs") or {}).get("scheduler")):
+        for place in parquet_places(given):
             if given.get("overwrite"):
-                _check_clearing((fs, folder), [given["df"].expr])
-            await_earlier_writers(client, [target_of(fs, folder)])
+                _check_clearing(place, [given["df"]])
+            await_earlier_writers(client, [target_of(*place)])
     return original(*args, **kwargs)
 
 
@@ -67,24 +84,22 @@ def _to_npy_stack(original: Any, /, *args: Any, **kwargs: Any) -> Any:
 
 def before_creating(path: Any) -> None:
     """A file or a folder on a disk."""
-    if client := _client():
+    if client := client_for():
         await_earlier_writers(client, [os.path.realpath(os.path.expanduser(path))])
 
 
 def _to_zarr(original: Any, /, *args: Any, **kwargs: Any) -> Any:
     given = by_name(unwrap(original), args, kwargs)
-    if client := _client():
-        inner = given.get("component") or given.get("name")
-        place = zarr_place(given["url"], inner, given.get("storage_options"))
+    if client := client_for():
         clears = given.get("mode") == "w" or given.get("overwrite")
         is_cleared = clears and not arrays.is_zarr(given["url"])
-        _before_zarr(client, place, [given["arr"]] if is_cleared else [])
+        _before_zarr(client, array_place(given), [given["arr"]] if is_cleared else [])
     return original(*args, **kwargs)
 
 
 def before_xarray(given: dict[str, Any]) -> None:
     """Given the arguments of its `to_zarr`."""
-    if client := _client():
+    if client := client_for():
         place = zarr_place(given.get("store"), given.get("group"), given.get("storage_options"))
         cleared = _variables(given["self"]) if given.get("mode") == "w" else []
         _before_zarr(client, place, [each._data for each in cleared])
@@ -115,7 +130,7 @@ def _check_clearing(cleared: Place, sources: list[Any]) -> None:
         if real(folder) == os.getcwd():
             raise ValueError("Cannot clear the contents of the current working directory!")
     check_is_the_tasks_store(fs)
-    inputs = Inputs(sources)
+    inputs = Inputs(map(_plan_of, sources))
     sep = os.sep if on_disk else "/"
     starts = folder + sep, (real(folder) if on_disk else folder) + sep
     for its_fs, path in (path_in(*each) for each in inputs.files):
@@ -129,7 +144,7 @@ def _check_clearing(cleared: Place, sources: list[Any]) -> None:
                 f"would remove {path} before it is read. Write to another folder"
             )
     if inputs.futures and fs.exists(folder):
-        _finish(inputs.futures)
+        _finish(sources)
 
 
 def before_table(frame: Any, written: Database, schema: str | None, table: str) -> None:
@@ -143,10 +158,26 @@ def before_table(frame: Any, written: Database, schema: str | None, table: str) 
                 f"Cannot replace a table that you are reading from in the same task graph: that "
                 f"would empty {table!r} before it is read. Write to another table"
             )
-    _finish(inputs.futures)
+    _finish([frame])
 
 
-def _finish(futures: list[Any]) -> None:
+def _plan_of(source: Any) -> Any:
+    return source.expr if hasattr(type(source), "expr") else source
+
+
+def _finish(sources: list[Any]) -> None:
     """The tasks of a persisted collection may be yet to read what is about to be cleared."""
-    if futures:
-        futures[0].await_success(futures)
+    for source in sources:
+        futures = Inputs([_plan_of(source)]).futures
+        if any(each.status != "finished" for each in futures):
+            futures = Inputs([_culled(source)]).futures
+        if futures:
+            futures[0].await_success(futures)
+
+
+def _culled(source: Any) -> dict[Any, Any]:
+    """Its graph, without the partitions that it does not use."""
+    if hasattr(type(source), "optimize"):
+        source = source.optimize()
+    graph = dict(source.__dask_graph__())
+    return cull(graph, list(flatten(source.__dask_keys__())))[0]  # type: ignore[no-any-return]

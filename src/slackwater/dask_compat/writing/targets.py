@@ -8,15 +8,20 @@ from __future__ import annotations
 
 import logging
 import os
+import time
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any
 
 from slackwater.dask_compat.writing.drafts import beneath, is_disk
+from slackwater.protocol.base import Fence
+from slackwater.system import writes
+from slackwater.task import worker
 from slackwater.task.worker import seceded
 
 SILENT_SECONDS, SECONDS_A_MESSAGE = 3.0, 60.0  # of a wait. Clients are heard every 2 s
 STOPPING_SECONDS = 10.0  # for which a failed write's error waits for its other writers
+PAUSE_SECONDS = 0.25  # between a task's questions
 
 log = logging.getLogger(__name__)
 
@@ -39,8 +44,34 @@ def await_earlier_writers(client: Any, targets: Sequence[str]) -> None:
     if targets and (left := _ask(client, targets, SILENT_SECONDS)):
         with seceded():  # they may need this task's slot
             while left:
-                log.warning("The write to %s waits for %s", targets[0], "; and for ".join(left))
+                _tell_of_wait(targets, left)
                 left = _ask(client, targets, SECONDS_A_MESSAGE)
+
+
+def is_in_task() -> bool:
+    """One whose writes are made, and which the scheduler may give up."""
+    by = writes.author()
+    return bool(worker.task and not worker.task.sets_up and by and by.fence != Fence.REPLAY)
+
+
+def name_as_the_tasks(targets: list[str]) -> None:
+    """`await_earlier_writers` for a write that is to run in this process."""
+    if not (targets and (task := worker.task)):
+        return
+    answer, due = task.name_targets(targets, 0.0), time.monotonic() + SILENT_SECONDS
+    with seceded(bool(answer.left)):
+        while answer.left:
+            if time.monotonic() > due:
+                _tell_of_wait(targets, answer.left)
+                due += SECONDS_A_MESSAGE
+            time.sleep(PAUSE_SECONDS)
+            answer = task.name_targets(targets, answer.since)
+    if answer.refusal:
+        raise RuntimeError(answer.refusal)
+
+
+def _tell_of_wait(targets: Sequence[str], left: list[str]) -> None:
+    log.warning("The write to %s waits for %s", targets[0], "; and for ".join(left))
 
 
 def await_own_writers(client: Any, targets: Sequence[str]) -> None:

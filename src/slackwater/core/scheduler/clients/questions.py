@@ -15,7 +15,7 @@ from slackwater.core.scheduler.base.chores import Chore, pieces
 from slackwater.core.scheduler.clients import long_answers
 from slackwater.core.scheduler.clients.access import Access
 from slackwater.core.scheduler.clients.reports import Reports
-from slackwater.core.scheduler.clients.writers import writers_ended
+from slackwater.core.scheduler.clients.writers import Writers
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.naming.names import OLD_FOLDER, Names
@@ -70,6 +70,7 @@ class Questions:
         self.scripts = Scripts(engine, durable)
         self.access = Access(engine, durable, names)
         self.recall = Recall(engine, durable)
+        self._writers = Writers(engine)
         self._cluster = engine.cluster
         self._engine = engine
         self._durable = durable
@@ -219,7 +220,7 @@ class Questions:
             case q.Processing():
                 return self._survey(asker, question, reports.processing)
             case q.WritersEnded():
-                return writers_ended(self._engine, asker, question, self._durable.holds.detached)
+                return self._writers.ended(asker, question)
             case q.Probe(workers=names):
                 probed = cluster.workers.values() if names is None else self._named(names)
                 return self._engine.probes.ask(question, list(probed), asker)

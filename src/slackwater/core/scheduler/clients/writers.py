@@ -2,76 +2,197 @@
 
 Writes that a connected client still wants are that user's business. A client counts as
 connected only once it has been heard since the question, as its machine may just have died.
+
+A job names the targets of its writers. A task names those of a write that runs on its own threads.
 """
 
 from __future__ import annotations
 
-from collections.abc import Callable, Container, Generator, Iterator, Sequence
+from collections import deque
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from itertools import accumulate
+from typing import NamedTuple
 
 from slackwater.core.replicas.orders import OrderFailed
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Attempt, Job, Session, Worker
+from slackwater.core.state.facts import first_intent
+from slackwater.core.state.records import RUNNING, Attempt, Job, Result, Session, Task, Worker
 from slackwater.protocol.base import session_of
+from slackwater.protocol.intents import Intent, IntentRecorded
 from slackwater.protocol.questions import WritersEnded
+from slackwater.protocol.tasks import path_digest
 
 MOST_NAMED = 4  # in an answer
+MOST_REMEMBERED = 4096  # of the writes that have run inside tasks
 LOOK_SECONDS_A_RECORD = 1e-5  # between looks at the jobs and runs: about 50 times what one costs
 
+Runs = dict[int, tuple[Worker, Attempt]]  # by key
 
-def writers_ended(
-    engine: Engine, asker: Session, question: WritersEnded, fired: Container[int]
-) -> Generator[None, None, list[str]]:
-    cluster, asked_at = engine.cluster, engine.cluster.now
-    own = {asker.number, *_lineage(cluster, session_of(question.parent))}
-    overlaps = _overlaps(question.targets)
-    while left := [*dict.fromkeys(_left(engine, overlaps, question.parent, own, asked_at, fired))]:
-        if cluster.now >= asked_at + question.seconds:
-            break
-        records = len(cluster.jobs) + sum(len(each.runs) for each in cluster.workers.values())
-        due = cluster.now + LOOK_SECONDS_A_RECORD * records
-        yield
-        while cluster.now < due:
+
+class _Write(NamedTuple):
+    started: float
+    job: Job
+    task: int  # that began it, if any did
+    targets: Sequence[str]
+
+
+class _Asker(NamedTuple):
+    targets: Sequence[str]
+    task: int
+    own: set[int]  # sessions
+    since: float
+    is_inside: bool = False  # its write will run in that task
+
+
+class Writers:
+    def __init__(self, engine: Engine) -> None:
+        self._engine = engine
+        self._cluster = engine.cluster
+        self._naming: set[int] | None = None  # the keys of running tasks that may have targets
+        self._inside = deque[_Write](maxlen=MOST_REMEMBERED)
+        engine.intents.on_targets = self._name
+
+    def ended(self, session: Session, question: WritersEnded) -> Generator[None, None, list[str]]:
+        cluster = self._cluster
+        own = {session.number, *_lineage(cluster, session_of(question.parent))}
+        asker = _Asker(question.targets, question.parent, own, cluster.now)
+        while (left := self._first_left(asker)) and cluster.now < asker.since + question.seconds:
+            records = len(cluster.jobs) + sum(len(each.runs) for each in cluster.workers.values())
+            due = cluster.now + LOOK_SECONDS_A_RECORD * records
             yield
-    return left[:MOST_NAMED]
+            while cluster.now < due:
+                yield
+        return left
+
+    def _name(self, intent: Intent) -> IntentRecorded:
+        """The targets become the task's once nothing is left. Until then it asks again."""
+        cluster, since = self._cluster, intent.since or self._cluster.now
+        asker = _Asker(
+            intent.targets, intent.key, _lineage(cluster, session_of(intent.key)), since, True
+        )
+        try:
+            left = ["the scheduler to recover"] if cluster.recovering else self._first_left(asker)
+        except OrderFailed as error:
+            return IntentRecorded(intent, refusal=str(error))
+        if not left and (task := cluster.tasks.get(intent.key)):
+            for mark in _marks(intent.targets, "is", "is inside"):
+                self._engine.intents.note(intent.key, mark, 0)
+            self._naming = {*(self._naming or ()), intent.key}
+            self._inside.append(_Write(cluster.now, task.group.job, task.key, intent.targets))
+        return IntentRecorded(intent, left=left, since=since)
+
+    def _first_left(self, asker: _Asker) -> list[str]:
+        return [*dict.fromkeys(self._left(asker))][:MOST_NAMED]
+
+    def _left(self, asker: _Asker) -> Iterator[str]:
+        cluster, engine, overlaps = self._cluster, self._engine, _overlaps(asker.targets)
+        jobs = [job for job in cluster.jobs.values() if job.active and overlaps(job.targets)]
+        line = _submitters(cluster, asker.task)
+        unwanted = _unwanted_runs(engine, bool(jobs) or not _are_needed(cluster, line))
+        naming = [task for task in self._running_namers(unwanted) if task.key not in line]
+        if mine := [unwanted.pop(key)[1] for key in line if key in unwanted]:
+            self._check_turn(asker, line, mine)
+        if engine.leases.are_any_inherited:
+            yield "the lease of a worker that has not been back since the scheduler restarted"
+        yield from self._own_clients(asker)
+        for worker, run in unwanted.values():
+            if (task := run.task) is None:
+                yield f"a forgotten task to stop on {worker.name}"
+            elif mine and task.is_once and not run.stopped:
+                continue  # it is left to finish as well, and may be waiting for this one
+            elif task.is_writer and overlaps(task.group.job.targets):
+                yield f"a writer of job {task.group.job.id} to stop on {worker.name}"
+        for job in jobs:
+            if _unheard(cluster, job, asker):
+                yield _is_away(job)
+            elif not unwanted.keys().isdisjoint(_submitters(cluster, job.submitter)):
+                yield f"job {job.id}, which a task began that is no longer wanted"
+            elif engine.lifecycle.letting_go or engine.states.called_off:
+                yield f"the tasks of job {job.id} that are not needed to be released"
+        marks = _marks(asker.targets, "is inside", "is") | _marks(asker.targets, "is", "")
+        for task in naming:
+            why = self._why_await(task, asker, unwanted, bool(mine))
+            if why and any(first_intent(cluster, task.key, each) is not None for each in marks):
+                yield why
+
+    def _running_namers(self, unwanted: Runs) -> list[Task]:
+        cluster = self._cluster
+        keys = cluster.intents if self._naming is None else self._naming
+        tasks = filter(None, map(cluster.tasks.get, keys))
+        running = [each for each in tasks if each.state == RUNNING or each.key in unwanted]
+        if not self._engine.leases.are_any_inherited:
+            self._naming = {each.key for each in running}
+        return running
+
+    def _why_await(self, task: Task, asker: _Asker, unwanted: Runs, is_unwanted: bool) -> str:
+        """A running task that has a write of its own there. Two that are left to finish would
+        wait for each other."""
+        cluster, job = self._cluster, task.group.job
+        is_stopped = task.key in unwanted and unwanted[task.key][1].stopped
+        above = filter(None, map(cluster.tasks.get, _submitters(cluster, task.key)))
+        is_orphan = any(each.state == RUNNING and not each.needed for each in above)
+        if is_stopped or ((is_orphan or task.key in unwanted) and not is_unwanted):
+            return f"the task {task.name} of job {job.id}, which is no longer wanted, to end"
+        return _is_away(job) if task.needed and _unheard(cluster, job, asker) else ""
+
+    def _own_clients(self, asker: _Asker) -> Iterator[str]:
+        """A client that is away may have been killed, and a later write may be its rerun's."""
+        cluster = self._cluster
+        for client in filter(None, map(cluster.sessions.get, asker.own if asker.task else ())):
+            if client.parent or _is_heard(client, asker) or not client.tasks:
+                continue
+            for write in self._writes(asker.targets, client.heard_at):
+                if client.number not in _lineage(cluster, write.job.session.number):
+                    yield f"its client, which has been away since job {write.job.id} wrote there"
+
+    def _check_turn(self, asker: _Asker, line: list[int], runs: list[Attempt]) -> None:
+        """An unwanted task begins no job that writes, as a rerun can't wait for one that has no
+        target yet. A `once` task may, and any may write by itself, until another job has."""
+        if not (runs := [run for run in runs if not (run.task and run.task.needed)]):
+            return
+        tasks = [*filter(None, (runs[0].task, *map(self._cluster.tasks.get, line)))]
+        if not (asker.is_inside or any(task.is_once for task in tasks)):
+            raise OrderFailed("this task is no longer wanted, so it may not begin a write")
+        since = min(run.since or (run.task.group.job.started if run.task else 0.0) for run in runs)
+        for _, job, task, _ in self._writes(asker.targets, since):
+            if task not in line and all(job is not each.group.job for each in tasks):
+                raise OrderFailed(
+                    f"this task is no longer wanted, and job {job.id} has written there"
+                )
+
+    def _writes(self, targets: Sequence[str], since: float) -> Iterator[_Write]:
+        overlaps, jobs = _overlaps(targets), self._cluster.jobs.values()
+        for job in jobs:
+            if job.started > since and overlaps(job.targets):
+                yield _Write(job.started, job, job.submitter, job.targets)
+        for write in reversed(self._inside):
+            if write.started <= since:
+                break
+            if overlaps(write.targets):
+                yield write
 
 
-def _left(
-    engine: Engine,
-    overlaps: Callable[[Job], bool],
-    asking: int,
-    own: set[int],
-    asked_at: float,
-    fired: Container[int],
-) -> Iterator[str]:
-    cluster, states = engine.cluster, engine.states
-    jobs = [job for job in cluster.jobs.values() if job.active and overlaps(job)]
-    unwanted = _unwanted_runs(engine, asking != 0 or bool(jobs))
-    line = _submitters(cluster, asking, fired)
-    if mine := [unwanted.pop(key)[1] for key in line if key in unwanted]:
-        _check_turn(cluster, overlaps, line, mine)
-    if engine.leases.are_any_inherited:
-        yield "the lease of a worker that has not been back since the scheduler restarted"
-    for worker, run in unwanted.values():
-        if (task := run.task) is None:
-            yield f"a forgotten task to stop on {worker.name}"
-        elif mine and task.is_once and not run.stopped:
-            continue  # it is left to finish as well, and may be waiting for this one
-        elif task.is_writer and overlaps(task.group.job):
-            yield f"a writer of job {task.group.job.id} to stop on {worker.name}"
-    for job in jobs:
-        clients = [each for each in _clients_of(cluster, job) if each.number not in own]
-        if not all(each.connected and each.heard_at > asked_at for each in clients):
-            yield f"job {job.id}, whose client is away: `slackwater cancel {job.id}` ends it"
-        elif not unwanted.keys().isdisjoint(_submitters(cluster, job.submitter, fired)):
-            yield f"job {job.id}, which a task began that is no longer wanted"
-        elif engine.lifecycle.letting_go or states.called_off:
-            yield f"the tasks of job {job.id} that are not needed to be released"
+def _is_away(job: Job) -> str:
+    return f"job {job.id}, whose client is away: `slackwater cancel {job.id}` ends it"
 
 
-def _unwanted_runs(engine: Engine, is_thorough: bool) -> dict[int, tuple[Worker, Attempt]]:
-    """By key. Only the strays, unless `is_thorough`."""
+def _is_heard(client: Session, asker: _Asker) -> bool:
+    return client.connected and client.heard_at > asker.since
+
+
+def _unheard(cluster: Cluster, job: Job, asker: _Asker) -> bool:
+    """Whether its client has not been heard, or one in whose task that runs."""
+    above = filter(None, map(cluster.sessions.get, _lineage(cluster, job.session.parent)))
+    return not all(e.number in asker.own or _is_heard(e, asker) for e in (job.session, *above))
+
+
+def _are_needed(cluster: Cluster, keys: Iterable[int]) -> bool:
+    return all(task and task.needed for task in map(cluster.tasks.get, keys))
+
+
+def _unwanted_runs(engine: Engine, is_thorough: bool) -> Runs:
+    """Only the strays, unless `is_thorough`."""
     found = {}
     for worker in engine.cluster.workers.values() if is_thorough else ():
         for key, run in worker.runs.items():
@@ -82,53 +203,62 @@ def _unwanted_runs(engine: Engine, is_thorough: bool) -> dict[int, tuple[Worker,
     return found
 
 
-def _check_turn(
-    cluster: Cluster, overlaps: Callable[[Job], bool], line: list[int], runs: list[Attempt]
-) -> None:
-    """An unwanted task begins no write, as a rerun can't wait for one that has no target yet.
-
-    A `once` task is left to finish, so it may, until another job has written there.
-    """
-    if not (runs := [run for run in runs if not (run.task and run.task.needed)]):
-        return
-    if not any(task and task.is_once for task in (runs[0].task, *map(cluster.tasks.get, line))):
-        raise OrderFailed("this task is no longer wanted, so it may not begin a write")
-    since = min(run.since or (run.task.group.job.started if run.task else 0.0) for run in runs)
-    for job in cluster.jobs.values():
-        if job.started > since and overlaps(job) and job.submitter not in line:
-            raise OrderFailed(f"this task is no longer wanted, and job {job.id} has written there")
-
-
-def _overlaps(targets: Sequence[str]) -> Callable[[Job], bool]:
-    """Whether a job has a target that is one of these, or is above or inside one."""
+def _overlaps(targets: Sequence[str]) -> Callable[[Sequence[str]], bool]:
+    """Whether any of some others is one of these, or is above or inside one."""
     own = {each.rstrip("/") for each in targets}
     above = {folder for each in own for folder in _with_folders(each)}
 
-    def overlaps(job: Job) -> bool:
-        its = (each.rstrip("/") for each in job.targets)
+    def overlaps(others: Sequence[str]) -> bool:
+        its = (each.rstrip("/") for each in others)
         return any(each in above or not own.isdisjoint(_with_folders(each)) for each in its)
 
     return overlaps
+
+
+def _marks(targets: Sequence[str], of_each: str, of_folders: str) -> set[int]:
+    """A task's targets are stored among its intents, as digests of what each is and is inside."""
+    names = set[str]()
+    for target in targets:
+        *folders, name = _with_folders(target.rstrip("/"))
+        names |= {f"{of_each} {name}", *(f"{of_folders} {e}" for e in folders if of_folders)}
+    return {int.from_bytes(path_digest(ascii(each).encode()), signed=True) for each in names}
 
 
 def _with_folders(path: str) -> Iterator[str]:
     return accumulate(path.split("/"), "{}/{}".format)
 
 
-def _submitters(cluster: Cluster, key: int, fired: Container[int]) -> list[int]:
-    """That task, the one that submitted it, and so on. One that was `fired` needs no other."""
+def _submitters(cluster: Cluster, key: int) -> list[int]:
+    """That task, the one that submitted it, and so on. One that is kept needs no unwanted other."""
     found = list[int]()
     while key and key not in found:
         found.append(key)
         options = task.options if (task := cluster.tasks.get(key)) else None
-        key = options.submitter or options.parent if options and key not in fired else 0
+        key = options.submitter or options.parent if options else 0
+    for count, key in enumerate(() if _are_needed(cluster, found) else found[:-1], 1):
+        if any(_is_kept(cluster, each) for each in _followers(cluster.tasks[key])):
+            return found[:count]
     return found
 
 
-def _clients_of(cluster: Cluster, job: Job) -> list[Session]:
-    """Its own, and any in whose task that runs."""
-    above = map(cluster.sessions.get, _lineage(cluster, job.session.parent))
-    return [job.session, *filter(None, above)]
+def _followers(task: Task) -> Iterator[Result]:
+    """Its results, and those of the tasks that wait for it."""
+    seen, unseen = {task.key}, [task]
+    while unseen:
+        for result in unseen.pop().results:
+            yield result
+            for each in result.dependents or ():
+                if each.active and each.key not in seen:
+                    seen.add(each.key)
+                    unseen.append(each)
+
+
+def _is_kept(cluster: Cluster, result: Result) -> bool:
+    """By anything but tasks' clients: by a user's, by a name, or since it was fired."""
+    if not result.holds or result.cancelled:
+        return False
+    by_tasks = sum(result.key in each.held for each in cluster.sessions.values() if each.parent)
+    return result.holds > by_tasks + result.awaits_save
 
 
 def _lineage(cluster: Cluster, number: int) -> set[int]:

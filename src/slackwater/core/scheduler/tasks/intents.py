@@ -2,20 +2,38 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
+
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import INTENT, Fact, Facts, first_intent
 from slackwater.core.state.records import Worker
 from slackwater.protocol.intents import Intent, IntentRecorded
 
 
-def record_intent(cluster: Cluster, facts: Facts, worker: Worker, intent: Intent) -> None:
-    first = first_intent(cluster, intent.key, intent.target)
-    if first is None and (task := cluster.tasks.get(intent.key)):
-        facts.record(task.result, Fact.INTENT, INTENT.pack(intent.target, intent.digest))
+class Intents:
+    on_targets: Callable[[Intent], IntentRecorded]  # see `clients.writers`
 
-    def answer() -> None:
-        if worker.alive:  # or it asks again when it is back
-            cluster.tell(worker, IntentRecorded(intent, first in (None, intent.digest)))
+    def __init__(self, cluster: Cluster, facts: Facts) -> None:
+        self._cluster = cluster
+        self._facts = facts
 
-    cluster.history.after_disk(answer)
-    cluster.history.awaited = cluster.history.urgent = True
+    def note(self, key: int, target: int, digest: int) -> bool:
+        """False if the task has declared another."""
+        first = first_intent(self._cluster, key, target)
+        if first is None and (task := self._cluster.tasks.get(key)):
+            self._facts.record(task.result, Fact.INTENT, INTENT.pack(target, digest))
+        return first in (None, digest)
+
+    def declared(self, worker: Worker, intent: Intent) -> None:
+        cluster = self._cluster
+        if intent.targets:
+            reply = self.on_targets(intent)
+        else:
+            reply = IntentRecorded(intent, self.note(intent.key, intent.target, intent.digest))
+
+        def answer() -> None:
+            if worker.alive:  # or it asks again when it is back
+                cluster.tell(worker, reply)
+
+        cluster.history.after_disk(answer)
+        cluster.history.awaited = cluster.history.urgent = True
