@@ -299,37 +299,27 @@ def test_a_task_imports_the_package_that_the_task_before_it_moved_in(desk):
         assert used.result() == rate
 
 
-def submit_between_two_edits(desk):
+def test_a_job_runs_the_version_from_between_two_edits(desk):
     module = desk.module("def rate(_): return 1")
     desk.client.submit(module.rate, 0).result()
     with desk.busy():
         desk.module("def rate(_): return 22")
-        desk.await_arrival(job := desk.client.submit(module.rate, 1))
+        job = desk.client.submit(module.rate, 1)
         desk.module("def rate(_): return 333")
-    return job
+    assert job.result() == 22
 
 
-def test_a_job_runs_no_version_that_was_gone_before_its_submission(desk):
-    job = submit_between_two_edits(desk)
-    assert is_told(job) or job.result() != 1
+def test_a_job_that_waits_runs_its_version_of_a_module_that_its_client_did_not_read(desk):
+    def rate(name, _):
+        return __import__(name).RATE
 
-
-@pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="journal/bugs/prompt-edit-reaches-a-job.md"
-)
-def test_a_job_runs_no_version_that_came_just_after_its_submission(desk):
-    job = submit_between_two_edits(desk)
-    assert is_told(job) or job.result() == 22
-
-
-def test_a_job_that_waits_runs_its_version_after_an_edit(desk):
-    module = desk.module("def rate(_): return 1")
-    desk.client.submit(module.rate, 0).result()
+    desk.module("RATE = 1")
+    desk.client.submit(rate, "old_rates", 0).result()
     with desk.busy():
-        desk.module("def rate(_): return 22")
-        desk.await_arrival(job := desk.client.submit(module.rate, 1))
+        desk.module("RATE = 22")
+        desk.await_arrival(job := desk.client.submit(rate, "old_rates", 1))
         desk.await_look()
-        desk.module("def rate(_): return 333")
+        desk.module("RATE = 333")
     assert job.result() == 22
 
 
@@ -344,7 +334,6 @@ def test_a_link_that_is_moved_does_not_reach_a_job_that_is_under_way(idle):
     idle.client.submit(module.rate, 0).result()
     with idle.busy():
         idle.await_arrival(job := idle.client.submit(module.rate, 1))
-        idle.await_look()
         link.unlink()
         link.symlink_to("2")
         idle.await_arrival(later := idle.client.submit(module.rate, 2, priority=100))
@@ -363,13 +352,7 @@ def test_an_archive_that_is_replaced_between_jobs_gives_its_new_version(idle):
         assert idle.client.submit(lambda _: __import__("old_rates").RATE, rate).result() == rate
 
 
-@pytest.mark.parametrize(
-    "how",
-    [
-        pytest.param("client.submit(rate).result()", marks=bug("tasks-own-tasks-run-a-later-edit")),
-        "__import__('old_rates_b').RATE",
-    ],
-)
+@pytest.mark.parametrize("how", ["client.submit(rate).result()", "__import__('old_rates_b').RATE"])
 def test_an_edit_reaches_neither_a_tasks_own_tasks_nor_its_later_imports(desk, how):
     def save(rate):
         (desk.modules / "old_rates_b.py").write_text(f"RATE = {rate}")
@@ -383,7 +366,7 @@ def test_an_edit_reaches_neither_a_tasks_own_tasks_nor_its_later_imports(desk, h
     job = desk.client.submit(save(1).both, pipe)
     with pipe.open("w"):
         save(22)
-    assert is_told(job) or job.result() == (1, 1)
+    assert job.result() == (1, 1)
 
 
 def test_to_hdf_writes_once_and_refuses_to_be_repeatable(desk):

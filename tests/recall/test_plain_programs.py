@@ -15,7 +15,7 @@ import sqlalchemy as sa
 
 from tests.libraries.databases import postgres
 
-from .test_old_answers import bug, desk, idle, is_told  # noqa: F401
+from .test_old_answers import desk, idle, is_told  # noqa: F401
 from .test_restarts import night, shared_fleet  # noqa: F401
 
 
@@ -59,7 +59,6 @@ def test_a_module_that_a_task_wrote_is_not_read_again_for_each_later_task(desk):
     assert counts[-1] == counts[1]
 
 
-@bug("redeploy-fails-an-unchanged-module")
 def test_a_module_that_is_deployed_again_unchanged_fails_no_job(desk):  # noqa: F811
     def deploy(note):
         (desk.modules / "old_rates_b.py").write_text("RATE = 1")
@@ -71,12 +70,10 @@ def test_a_module_that_is_deployed_again_unchanged_fails_no_job(desk):  # noqa: 
     os.mkfifo(pipe := desk.data / "pipe")
     job = desk.client.submit(deploy(1).rate, pipe)
     with pipe.open("w"):
-        desk.await_look()
         deploy(22)
     assert not is_told(job) and job.result() == 1
 
 
-@bug("job-keeps-the-last-jobs-generated-module")
 def test_a_task_imports_what_the_one_before_it_wrote_though_a_job_before_did(desk):  # noqa: F811
     def write(path, rate):
         path.write_text(f"RATE = {rate}")
@@ -98,7 +95,6 @@ def test_a_job_that_waits_runs_a_module_that_was_empty(desk):  # noqa: F811
     desk.client.submit(rate, 0).result()
     with desk.busy():
         desk.await_arrival(job := desk.client.submit(rate, 1))
-        desk.await_look()
         desk.module("RATE = 22")
         desk.await_arrival(later := desk.client.submit(rate, 2, priority=100))
     assert not is_told(job) and (job.result(), later.result()) == (1, 22)

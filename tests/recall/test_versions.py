@@ -9,8 +9,6 @@ import dask.dataframe as dd
 import pandas as pd
 import pytest
 
-from tests.recall.conftest import await_look
-
 SOURCE = """
 def rate(*_):
     return {}
@@ -43,14 +41,13 @@ def test_a_job_runs_the_version_that_was_there_as_it_was_submitted(connect, edit
         assert set(client.gather(client.map(module.rate, range(40), pure=False))) == {rate}
 
 
-def test_an_edit_does_not_reach_a_job_that_is_under_way(shared_fleet, connect, edit, tmp_path):
+def test_an_edit_does_not_reach_a_job_that_is_under_way(connect, edit, tmp_path):
     os.mkfifo(pipe := tmp_path / "pipe")
     client, module = connect(), edit(1)
     assert client.submit(module.rate).result() == 1
     gate = client.submit(pipe.read_text)
     earlier = client.map(module.rate, [gate] * 20, range(20))
     client.submit(int).result()  # so the scheduler has them
-    await_look(shared_fleet)
     module = edit(20)
     assert set(client.gather(client.map(module.rate, range(20)))) == {20}
     pipe.write_text("")
@@ -118,7 +115,6 @@ def test_restart_gives_the_new_version_of_a_module_that_set_up_imported(connect,
     assert client.submit(module.rate).result() == 20
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/late-worker-imports-a-later-edit.md")
 def test_a_worker_that_first_imports_a_module_after_an_edit_runs_the_jobs_version(
     connect, edit, tmp_path
 ):

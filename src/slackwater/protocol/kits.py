@@ -1,4 +1,4 @@
-"""A kit is the environment variables and packages that some tasks were submitted with.
+"""A kit is the environment variables, packages and modules that some tasks were submitted with.
 
 A package is an archive, cut into literals. The scheduler stores a kit as an uploaded file, which
 holds those, and which only the tasks whose `files` is its very version see.
@@ -7,11 +7,12 @@ holds those, and which only the tasks whose `files` is its very version see.
 from __future__ import annotations
 
 import struct
+import zlib
 from typing import Annotated
 from urllib.parse import unquote
 
 from msgspec import Meta
-from msgspec.msgpack import Decoder
+from msgspec.msgpack import Decoder, encode
 
 from slackwater.protocol.base import Message, Record
 
@@ -31,9 +32,20 @@ class Package(Record):
     """The key, size and checksum of each."""
 
 
+class Source(Record):
+    """One of the user's own modules, as its file was at the submission."""
+
+    path: str
+    real_path: str
+    disk: int  # see `system.disks`
+    digest: int
+    text: bytes | None  # if there was room for it
+
+
 class Kit(Record):
     variables: dict[str, str] = {}
     packages: list[Package] = []  # in the order of the import path
+    edition: bytes = b""  # its sources, which only clients and task processes unpack
 
     @property
     def keys(self) -> list[int]:
@@ -45,11 +57,19 @@ class Kit(Record):
         return unquote(self.variables.get(SCRIPT_VARIABLE, ""), errors="surrogateescape")
 
 
-_KIT = Decoder(Kit)
+_KIT, _EDITION = Decoder(Kit), Decoder(list[Source])
 
 
 def read_kit(content: bytes) -> Kit:
     return _KIT.decode(content) if content else Kit()
+
+
+def packed_edition(sources: list[Source]) -> bytes:
+    return zlib.compress(encode(sources)) if sources else b""
+
+
+def read_edition(packed: bytes) -> list[Source]:
+    return _EDITION.decode(zlib.decompress(packed)) if packed else []
 
 
 class Seek(Message):

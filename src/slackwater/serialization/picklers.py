@@ -8,7 +8,7 @@ import pickle
 import sys
 from collections.abc import Callable
 from contextvars import ContextVar
-from types import BuiltinFunctionType, CodeType, FunctionType
+from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
 from typing import Any, TypeVar
 
 from slackwater.serialization import bytecode, canonical, classes, nans, native, sets
@@ -17,8 +17,11 @@ from slackwater.serialization import bytecode, canonical, classes, nans, native,
 # their tables, whose masked arrays were left to NumPy's pickle, and whose NaNs had no names. A task
 # from such a folder still stores its result in that way.
 in_former_way = ContextVar("in_former_way", default=False)
+# Is given the name of each module that a pickle refers to, and the code that goes by value.
+NAMED: ContextVar[set[str | CodeType] | None] = ContextVar("named", default=None)
 
-_DEFINITIONS = FunctionType, CodeType, *classes.MENDED  # each is a case of its own
+_NAMING = FunctionType, type, CodeType, ModuleType
+_DEFINITIONS = FunctionType, CodeType, ModuleType, *classes.MENDED  # each is a case of its own
 
 
 class Output:
@@ -55,7 +58,20 @@ class Output:
 
 def goes_by_name(value: Any) -> bool:
     """A quick test for a module's function, which is pickled as its name."""
-    return type(value) in (FunctionType, BuiltinFunctionType) and is_found_by_name(value)
+    if is_found := type(value) in (FunctionType, BuiltinFunctionType) and is_found_by_name(value):
+        _note_named(value)
+    return is_found
+
+
+def _note_named(value: Any) -> None:
+    if (named := NAMED.get()) is None:
+        return
+    if type(value) is CodeType:
+        named.add(value)
+    elif isinstance(value, ModuleType):
+        named.add(value.__name__)
+    elif "<" not in value.__qualname__ and value.__module__ not in (None, "__main__"):
+        named.add(str(value.__module__))
 
 
 def is_found_by_name(value: Any) -> bool:
@@ -76,6 +92,8 @@ class _PlainPickler(pickle.Pickler):
     def reduce(self, value: Any) -> Any:
         if getattr(value, "__module__", None) == "__main__":
             raise pickle.PicklingError("another process has another __main__")
+        if issubclass(type(value), _NAMING):
+            _note_named(value)
         return self.output.reduce(value, _as_pickle_does)
 
 
@@ -97,6 +115,8 @@ def cloud_pickler() -> Any:
             super().__init__(*args, **kwargs)
 
         def reduce(self, value: Any) -> Any:
+            if issubclass(type(value), _NAMING):
+                _note_named(value)
             if type(value) is CodeType and not in_former_way.get():
                 return bytecode.reduce(value)
             return self.output.reduce(value, self.reduce_as_usual)

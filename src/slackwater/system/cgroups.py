@@ -21,6 +21,7 @@ class Mount(NamedTuple):
     point: Path
     kind: str
     options: list[str]
+    source: str
 
 
 def mounts(proc: Path = PROC) -> Iterator[Mount]:
@@ -30,7 +31,7 @@ def mounts(proc: Path = PROC) -> Iterator[Mount]:
             Path(re.sub(r"\\([0-7]{3})", lambda octal: chr(int(octal[1], 8)), path))
             for path in before[3:5]
         )
-        yield Mount(before[2], root, point, after[0], after[2].split(","))
+        yield Mount(before[2], root, point, after[0], after[2].split(","), after[1])
 
 
 def folders(controller: str, proc: Path = PROC) -> Iterator[Path]:

@@ -10,12 +10,19 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 
-from xxhash import xxh3_64_hexdigest
+from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
-from slackwater.system.versions import folders_above, status_of, version_of
+from slackwater.system import writes
+from slackwater.system.versions import folders_above, is_installed, status_of, version_of
 
 LEAST_REST_SECONDS, REST_A_SECOND = 0.2, 200  # between the worker's looks
 _LIST = "seen-"
+# What a task writes is for the tasks after it, on any worker. So its time gets these nanoseconds.
+MARK, MILLISECOND = 577_219, 10**6
+
+# In a task process:
+running: dict[str, bytes] = {}  # the source of each of the user's own modules, by its path
+uploads: tuple[str, ...] = ()  # the worker's folder for those
 
 Versions = tuple[tuple[str, int], ...]  # paths, each with the time of its last change
 
@@ -77,6 +84,10 @@ class Copies:
                 return read(copy) if os.stat(copy).st_size else b"\n"  # which runs the same
         return b""
 
+    def with_digest(self, path: str, digest: int) -> bytes | None:
+        copies = (read(self._copy_of(path, each)) for each in reversed(self._changes(path)))
+        return next((each for each in copies if xxh3_64_intdigest(each) == digest), None)
+
     def has(self, path: str) -> bool:
         return bool(self._changes(path))
 
@@ -104,6 +115,24 @@ class Copies:
         with suppress(OSError):
             return sorted(map(int, filter(str.isdecimal, os.listdir(self._folder_of(path)))))
         return []
+
+
+def is_own(path: str) -> bool:
+    """Whether it is neither installed nor uploaded."""
+    return not (is_installed(path) or path.startswith(uploads))
+
+
+def is_marked(status: os.stat_result) -> bool:
+    return status.st_mtime_ns % MILLISECOND == MARK
+
+
+def is_tasks_work(path: str, status: os.stat_result) -> bool:
+    """An earlier task's, or the running one's."""
+    if is_marked(status):
+        return True
+    changed = set(map(os.fsdecode, writes.page.changed.listed() if writes.page else ()))
+    spellings = (path, os.path.realpath(path)) if changed else ()
+    return any(each in changed for at in spellings for each in (at, *folders_above(at)))
 
 
 def last_change(path: str, status: os.stat_result) -> int:

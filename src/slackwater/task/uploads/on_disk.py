@@ -1,7 +1,8 @@
 """The user's own modules that a task process imports from a disk, and not from an upload.
 
 A task runs each as it was when the task was submitted. A process that has another version gives way
-to a new one, which takes the worker's copy. If no copy is known to be from then, it fails.
+to a new one. Where the client has the same file, the job's edition says which version that is. For
+any other, the worker's copy that was current then is taken. A task that can't have it fails.
 """
 
 from __future__ import annotations
@@ -19,20 +20,27 @@ from zipimport import zipimporter
 
 from xxhash import xxh3_64_intdigest
 
-from slackwater.system import writes
-from slackwater.system.module_copies import Copies, last_change, read
+from slackwater.protocol.kits import Source, read_edition
+from slackwater.system import module_copies, writes
+from slackwater.system.module_copies import (
+    MARK,
+    MILLISECOND,
+    Copies,
+    is_marked,
+    is_own,
+    is_tasks_work,
+    last_change,
+    read,
+)
 from slackwater.system.versions import (
     code_in,
     code_paths,
     folders_above,
-    is_installed,
     package_digest,
     status_of,
     version_of,
 )
 
-# What a task writes is for the tasks after it, on any worker. So its time gets these nanoseconds.
-_MARK, _MILLISECOND = 577_219, 10**6
 _CHANGED = (
     "{} has changed since this task was submitted, and this worker has no copy of it from then. "
     "Submit the job again. To edit a module while its job waits, upload it"
@@ -50,8 +58,10 @@ class OnDisk:
     def __init__(self, folder: str) -> None:
         """`folder` has the worker's uploads."""
         self.on_import: Callable[[str], object] = str  # is told each top-level name
-        self._uploads = os.path.abspath(folder), os.path.realpath(folder)
-        self._copies = Copies(self._uploads[0])
+        module_copies.uploads = os.path.abspath(folder), os.path.realpath(folder)
+        self._copies = Copies(os.path.abspath(folder))
+        self._edition, self._sources = b"", dict[str, Source]()  # by either of their paths
+        self._roots: dict[str, int] = {}  # of its own modules, each with its time at the last look
         self._loaded: dict[str, dict[str, _Loaded]] = {}  # by top-level name, and then by path
         self._own: dict[str, _Loaded] = {}  # those that it has not inherited
         self._digests: dict[str, int] = {}  # by place
@@ -62,14 +72,22 @@ class OnDisk:
 
     def after_fork(self) -> None:
         """A new fork would have the same."""
-        self._own, self._since, self._until = {}, -inf, inf
+        self._own, self._roots, self._since, self._until = {}, {}, -inf, inf
+
+    def use(self, edition: bytes) -> None:
+        """That of the next task."""
+        if edition != self._edition:
+            sources = read_edition(edition)
+            self._sources = {e.real_path: e for e in sources} | {e.path: e for e in sources}
+            self._edition, self._until = edition, -inf
 
     def begin_task(self, submitted: float) -> bool:
         """False if this process has a module in another version than the task's."""
         self._submitted = submitted
-        if self._since <= submitted <= self._until:
+        roots = self._roots and {each: _time_of(each) for each in self._roots}
+        if self._since <= submitted <= self._until and roots == self._roots:
             return True
-        self._since, self._until = -inf, time.monotonic()
+        self._roots, self._since, self._until = roots, -inf, time.monotonic()
         current, now = [], time.time_ns()
         for path, loaded in self._own.items():
             if (status := status_of(path)) is None:
@@ -78,6 +96,11 @@ class OnDisk:
             changed = loaded.changed if is_same else last_change(path, status)
             if is_same:
                 current.append((path, changed))
+            if not is_marked(status) and (sent := self._as_sent(path)):
+                if sent.digest == loaded.digest:
+                    continue
+                self._until = -inf
+                return False
             earlier = self._earlier(path, status, changed)
             may_differ = earlier or not is_same
             is_other = may_differ and xxh3_64_intdigest(earlier or read(path)) != loaded.digest
@@ -99,13 +122,18 @@ class OnDisk:
         self._submitted = inf
 
     def _mark(self, place: str) -> None:
-        """One whose time the task has set or kept, as a copy's, only if it may be imported."""
+        """One whose time the task has set or kept, as a copy's, only if it may be imported.
+
+        Its root gets a new time too, so that every process looks at its modules again.
+        """
         began = writes.page.began if writes.page else 0
         for path in (each for each in code_paths(place) if each.endswith(".py")):
             with suppress(OSError), writes.exempt():
                 made = (status := os.stat(path)).st_mtime_ns
                 if made >= began or self._copies.has(path) or _is_on_import_path(path):
-                    os.utime(path, ns=(status.st_atime_ns, made - made % _MILLISECOND + _MARK))
+                    os.utime(path, ns=(status.st_atime_ns, made - made % MILLISECOND + MARK))
+                    os.utime(root := _root_of(path))  # which needs no ownership, but is coarse
+                    os.utime(root, ns=(time.time_ns(),) * 2)
 
     def is_source(self, path: str) -> bool:
         return any(path in each for each in self._loaded.values())
@@ -126,16 +154,19 @@ class OnDisk:
         get_code, create = SourceFileLoader.get_code, ExtensionFileLoader.create_module
 
         def get_its_version(loader: Any, name: str) -> Any:
-            if earlier := self._note(loader, may_be_earlier=_is_import(loader)):
-                return loader.source_to_code(earlier, loader.path)
-            return get_code(loader, name)
+            if (source := self._note(loader, may_be_earlier=_is_import(loader))) is None:
+                return get_code(loader, name)
+            module_copies.running[os.path.abspath(loader.path)] = source
+            code = get_code(loader, name) if read(loader.path) == source else None
+            is_same = code and read(loader.path) == source  # it may have been saved meanwhile
+            return code if is_same else loader.source_to_code(source, loader.path)
 
         def note_and_create(loader: Any, spec: Any) -> Any:
             self._note(loader, may_be_earlier=False)
             return create(loader, spec)
 
         def find_in_present_archive(importer: Any, *args: Any, **kwargs: Any) -> Any:
-            if not self._is_own(path := os.path.abspath(importer.archive)):
+            if not is_own(path := os.path.abspath(importer.archive)):
                 return find(importer, *args, **kwargs)
             if self._archives.get(path) != (version := version_of(status_of(path))):
                 self._archives[path] = version
@@ -148,9 +179,6 @@ class OnDisk:
         zipimporter.find_spec = find_in_present_archive  # type: ignore[assignment]
         SourceFileLoader.get_code = get_its_version  # type: ignore[assignment]
         ExtensionFileLoader.create_module = note_and_create  # type: ignore[assignment]
-
-    def _is_own(self, path: str) -> bool:
-        return not (is_installed(path) or path.startswith(self._uploads))
 
     def _note_archive(self, path: str, top: str) -> None:
         """No copy of one is imported from, so a task that would need that fails."""
@@ -171,29 +199,54 @@ class OnDisk:
         self.on_import(top)
 
     def _note(self, loader: Any, may_be_earlier: bool) -> bytes | None:
-        """Returns the source that is to run, unless that is the file's."""
+        """Returns the source that is to run, if it is one of the user's own."""
         path, top = os.path.abspath(loader.path), loader.name.partition(".")[0]
-        if not (self._is_own(path) and (status := status_of(path))):
+        if not (is_own(path) and (status := status_of(path))):
             return None
         self._until = min(self._until, time.monotonic())
         self.on_import(top)
-        now, changed, source = time.time_ns(), last_change(path, status), read(path)
-        earlier = self._earlier(path, status, changed) if may_be_earlier else None
-        if earlier == b"" and self._may_be_mixed(path, source):
-            raise RuntimeError(_CHANGED.format(path))
+        self._roots.setdefault(root := _root_of(path), _time_of(root))
+        now, changed, present = time.time_ns(), last_change(path, status), read(path)
+        source = (
+            self._version_for_task(path, status, changed, present) if may_be_earlier else present
+        )
         if may_be_earlier:
-            self._copies.add(path, changed, source, now)
+            self._copies.add(path, changed, present, now)
         _remove_old_bytecode(path, status)
         place = path
         for _ in range(loader.name.count(".") + os.path.basename(path).startswith("__init__.")):
             place = os.path.dirname(place)
-        version = 0 if earlier else version_of(status)
-        loaded = _Loaded(place, xxh3_64_intdigest(earlier or source), version, changed)
+        version = version_of(status) if source == present else 0
+        loaded = _Loaded(place, xxh3_64_intdigest(source), version, changed)
         self._loaded.setdefault(top, {})[path] = loaded
         if loader.name in sys.modules or not path.endswith(".py"):  # so it serves later tasks
             self._own[path] = loaded
         self._digests.pop(place, None)
-        return earlier
+        return source
+
+    def _version_for_task(
+        self, path: str, status: os.stat_result, changed: int, present: bytes
+    ) -> bytes:
+        if (sent := self._as_sent(path)) and sent.digest == xxh3_64_intdigest(present):
+            return present
+        if sent and not is_tasks_work(path, status):
+            text = self._copies.with_digest(path, sent.digest) if sent.text is None else sent.text
+            if text is None:
+                raise RuntimeError(_CHANGED.format(path))
+            return text
+        earlier = self._earlier(path, status, changed)
+        if earlier == b"" and self._may_be_mixed(path, present):
+            raise RuntimeError(_CHANGED.format(path))
+        return earlier or present
+
+    def _as_sent(self, path: str) -> Source | None:
+        """None unless the job's client has read this very file."""
+        if not self._sources:
+            return None
+        from slackwater.system.disks import disk_of  # few processes need it
+
+        sent = self._sources.get(path) or self._sources.get(os.path.realpath(path))
+        return sent if sent and sent.disk == disk_of(sent.real_path) != 0 else None
 
     def _earlier(self, path: str, status: os.stat_result, changed: int) -> bytes | None:
         """None if the task is to run the file. Or else its version at the submission, if known."""
@@ -201,7 +254,7 @@ class OnDisk:
             self._since = max(self._since, at)
             return None
         self._until = -inf
-        if _is_tasks_work(path, status):
+        if is_tasks_work(path, status):
             return None
         return self._copies.as_of(path, _wall_time(self._submitted))
 
@@ -214,17 +267,18 @@ class OnDisk:
         return any(xxh3_64_intdigest(read(at)) != each.digest for at, each in others)
 
 
-def _is_tasks_work(path: str, status: os.stat_result) -> bool:
-    if status.st_mtime_ns % _MILLISECOND == _MARK:
-        return True
-    changed = map(os.fsdecode, writes.page.changed.listed() if writes.page else ())
-    places = {each for at in (path, os.path.realpath(path)) for each in (at, *folders_above(at))}
-    return not places.isdisjoint(changed)
-
-
 def _is_on_import_path(path: str) -> bool:
-    root = next((e for e in folders_above(path) if not os.path.exists(f"{e}/__init__.py")), "")
-    return root in map(os.path.realpath, sys.path)
+    return _root_of(path) in map(os.path.realpath, sys.path)
+
+
+def _root_of(path: str) -> str:
+    """The nearest folder above it that is no package."""
+    above = folders_above(os.path.realpath(path))
+    return next((each for each in above if not os.path.exists(f"{each}/__init__.py")), "/")
+
+
+def _time_of(folder: str) -> int:
+    return status.st_mtime_ns if (status := status_of(folder)) else 0
 
 
 def _is_import(loader: Any) -> bool:

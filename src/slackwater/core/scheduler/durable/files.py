@@ -113,9 +113,13 @@ class Files:
         return {name: version for name, version in names if name.endswith(PLUGIN_SUFFIX)}
 
     def version_for(self, job: Job | None, user: str, kit: bytes) -> int | None:
-        """None if the kit must be stored first. All the batches of one graph see the same files."""
+        """None if the kit must be stored first. All the batches of one graph see the same files,
+        though a later one's kit may have more of its client's modules."""
         if job in self._arriving:
-            return self._arriving[job][0]
+            version = self._arriving[job][0]
+            former = self.versions[version].content if version in self.kits else b""
+            if not kit or kit == former or version < self._newest_for_all:
+                return version
         if not kit:
             return self._newest_for_all
         version = self._kit_versions.get((user, kit), 0)

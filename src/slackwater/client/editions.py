@@ -1,0 +1,183 @@
+"""Reads the user's own modules that a job may import, as they are at its submission.
+
+Those are the ones that its client's pickles have named, and all that they import. Tasks that have
+the same disk then run these versions, whatever becomes of the files: see `task.uploads.on_disk`.
+"""
+
+from __future__ import annotations
+
+import dis
+import os
+import re
+import sys
+import time
+from collections.abc import Iterable, Iterator, Mapping, Set
+from contextlib import suppress
+from functools import lru_cache
+from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
+from importlib.util import resolve_name
+from types import CodeType, MappingProxyType
+from typing import NamedTuple
+
+from msgspec.msgpack import encode
+from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
+
+from slackwater.config.limits import KIB
+from slackwater.protocol.kits import Source, packed_edition, read_edition, read_kit
+from slackwater.system import module_copies
+from slackwater.system.disks import disk_of
+from slackwater.system.module_copies import is_own, is_tasks_work, read
+from slackwater.system.portable import IS_LINUX
+from slackwater.system.versions import status_of
+
+MOST_TEXT = 64 * KIB  # of the latest files, in each batch. The others have only their digests
+SETTLING_SECONDS = 2.0  # in which a file may change again with no new time
+
+_IMPORT = re.compile(
+    r"(?:\bfrom[ \t]+([.\w]+)[ \t]*)?\bimport\b[ \t]*(\([^)]*|(?:[\w., \t]|\\\n)*)"
+)
+_CALL = re.compile(r"""(?:__import__|import_module)\(\s*['"]([\w.]+)""")
+_NAME = re.compile(r"[\w.]+")
+
+_Stamp = tuple[int, int] | None  # a file's last change, and its inode
+
+
+class _File(NamedTuple):
+    source: Source
+    stamp: _Stamp
+    unsettled: bytes | None  # what it had, if its stamp may yet stand for other bytes
+
+
+class Edition(NamedTuple):
+    """Never changed, as a job keeps its own while later ones are submitted."""
+
+    names: frozenset[str] = frozenset()  # that have been looked up
+    files: Mapping[str, _File] = MappingProxyType({})
+    inherited: bytes = b""  # from the job of the task that submits
+    packed: bytes = b""
+
+    def renewed(self, kit: bytes) -> Edition:
+        """For a new job."""
+        inherited = _edition_in(kit) if kit else b""
+        if inherited == self.inherited and all(map(self._is_current, self.files)):
+            return self
+        files = {each.path: _file_at(each.path, each) for each in read_edition(inherited)}
+        return Edition(frozenset(), files, inherited, _packed(files)).with_all(self.names)
+
+    def with_all(self, named: Set[str | CodeType]) -> Edition:
+        """Takes modules' names, and code that may import some."""
+        new = {it for e in named for it in ((e,) if isinstance(e, str) else _imported_by(e))}
+        new = {e for e in new - self.names if IS_LINUX and _spec_of(e.partition(".")[0], None)}
+        if not new:
+            return self
+        files, stack, met, searched = dict(self.files), list(new), set(new), set[str]()
+        while stack:
+            for path, package in _files_of(stack.pop()):
+                if path not in searched:
+                    searched.add(path)
+                    files[path] = file = files.get(path) or _file_at(path, None)
+                    stack += (more := _imported_in(file.source.text or b"", package) - met)
+                    met |= more
+        packed = self.packed if len(files) == len(self.files) else _packed(files)
+        return Edition(self.names | new, files, self.inherited, packed)
+
+    def added_to(self, kit: bytes) -> bytes:
+        return _with_edition(kit, self.packed) if self.packed else kit
+
+    def _is_current(self, path: str) -> bool:
+        file = self.files[path]
+        if _stamp_of(status_of(path)) != file.stamp:
+            return False
+        if file.unsettled is None:
+            return True
+        return _is_recent(file.stamp) and read(path) == file.unsettled
+
+
+def _file_at(path: str, inherited: Source | None) -> _File:
+    """A task hands on the version that it runs, or would run, unless a task has written another."""
+    status = status_of(path)
+    is_recent, text = _is_recent(stamp := _stamp_of(status)), read(path)
+    unsettled = text if is_recent else None
+    if not (status and is_tasks_work(path, status)):
+        if inherited and path not in module_copies.running:
+            return _File(inherited, stamp, unsettled)
+        text = module_copies.running.get(path, text)
+    real = os.path.realpath(path)
+    return _File(Source(path, real, disk_of(real), xxh3_64_intdigest(text), text), stamp, unsettled)
+
+
+def _stamp_of(status: os.stat_result | None) -> _Stamp:
+    return status and (status.st_ctime_ns, status.st_ino)
+
+
+def _is_recent(stamp: _Stamp) -> bool:
+    return stamp is not None and abs(time.time() - stamp[0] / 1e9) < SETTLING_SECONDS
+
+
+def _packed(files: dict[str, _File]) -> bytes:
+    sources, room = [], MOST_TEXT
+    for source, _, _ in sorted(files.values(), key=lambda each: each.stamp or (), reverse=True):
+        fits = (size := len(source.text or b"")) <= room
+        room -= size * fits
+        sources.append(source if fits else replace(source, text=None))
+    return packed_edition(sorted(sources, key=lambda each: each.path))
+
+
+@lru_cache(maxsize=8)
+def _edition_in(kit: bytes) -> bytes:
+    return read_kit(kit).edition
+
+
+@lru_cache(maxsize=8)
+def _with_edition(kit: bytes, edition: bytes) -> bytes:
+    return encode(replace(read_kit(kit), edition=edition))
+
+
+def _spec_of(name: str, folders: Iterable[str] | None) -> ModuleSpec | None:
+    """Imports nothing."""
+    if name in sys.modules:
+        return getattr(sys.modules[name], "__spec__", None)
+    with suppress(KeyError, OSError):  # a namespace within a package that is not imported
+        return PathFinder.find_spec(name, None if folders is None else list(folders))
+    return None
+
+
+def _files_of(name: str) -> Iterator[tuple[str, str]]:
+    """Those of the user's own that its import runs, each with its package's name."""
+    parts, folders = name.split("."), None
+    for count in range(1, len(parts) + 1):
+        if (spec := _spec_of(".".join(parts[:count]), folders)) is None:
+            return
+        if spec.origin and spec.has_location:
+            if not (isinstance(spec.loader, SourceFileLoader) and is_own(spec.origin)):
+                return
+            yield os.path.abspath(spec.origin), spec.parent or ""
+        if not (folders := spec.submodule_search_locations):
+            return
+
+
+def _imported_in(source: bytes, package: str) -> set[str]:
+    """With some names that are no modules. Parsing would take twenty times as long."""
+    text = source.decode(errors="replace")
+    names = set(_CALL.findall(text))
+    for origin, listed in _IMPORT.findall(text):
+        with suppress(ImportError):
+            base = resolve_name(origin, package) if origin else ""
+            names.update([base], (f"{base}.{each}" for each in _NAME.findall(listed)))
+    return {each.strip(".") for each in names} - {"", "__main__"}
+
+
+@lru_cache(maxsize=4_096)
+def _imported_by(code: CodeType) -> frozenset[str]:
+    """Its inner functions are pickled too, so they are left out."""
+    names, base = set[str](), ""
+    has_statement = dis.opmap["IMPORT_NAME"] in code.co_code[::2]
+    for step in dis.get_instructions(code) if has_statement else ():
+        if step.opname == "IMPORT_NAME":
+            names.add(base := step.argval)
+        elif step.opname == "IMPORT_FROM":
+            names.add(f"{base}.{step.argval}")
+    if not {"__import__", "import_module"}.isdisjoint(code.co_names):
+        names.update(e for e in code.co_consts if type(e) is str and _NAME.fullmatch(e))
+    return frozenset(each for each in names if each.partition(".")[0] not in ("", "__main__"))

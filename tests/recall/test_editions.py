@@ -1,0 +1,147 @@
+"""A job takes along its client's versions of the user's own modules."""
+
+import importlib
+import os
+import sys
+from pathlib import Path
+
+import dask
+import pytest
+from msgspec.structs import replace
+
+from slackwater.client import editions
+from slackwater.client.editions import MOST_TEXT, Edition
+from slackwater.config.limits import MAX_BATCH_TASKS
+from slackwater.protocol.kits import read_edition
+from slackwater.serialization import serialize
+from slackwater.serialization.picklers import NAMED
+
+from .test_old_answers import desk, idle, is_told  # noqa: F401
+
+PROJECT = {
+    "old_rates/__init__.py": "",
+    "old_rates/main.py": (
+        "import json, old_rates_a as a\nclass Rate: pass\n"
+        "def rate():\n    from . import (\n        late,\n    )\n    from .deep.er import thing"
+    ),
+    "old_rates/late.py": "import importlib; importlib.import_module('old_rates_b')",
+    "old_rates/deep/__init__.py": "",
+    "old_rates/deep/er.py": "from ..main import Rate as thing",
+    "old_rates_a.py": "",
+    "old_rates_b.py": "",
+}
+
+
+def edition_of(value):
+    naming = NAMED.set(named := set())
+    serialize(value)
+    NAMED.reset(naming)
+    return Edition().with_all(named)
+
+
+@pytest.fixture
+def project(tmp_path, monkeypatch):
+    for name, text in (PROJECT | {"old_rates/unused.py": "", "old_rates_unused.py": ""}).items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(text)
+    monkeypatch.syspath_prepend(tmp_path)
+    yield importlib.import_module("old_rates.main")
+    for name in [each for each in sys.modules if each.startswith("old_rates")]:
+        del sys.modules[name]
+
+
+@pytest.mark.parametrize("how", ["function", "object", "module", "statement"])
+def test_an_edition_has_what_a_pickle_names_and_all_that_that_imports(project, tmp_path, how):
+    def with_statement():
+        from old_rates import main  # noqa: F401
+
+    values = project.rate, [project.Rate()], lambda: (os.sep, project.rate), with_statement
+    value = dict(zip(["function", "object", "module", "statement"], values, strict=True))[how]
+    sources = read_edition(edition_of(value).packed)
+    assert {os.path.relpath(e.path, tmp_path): e.text.decode() for e in sources} == PROJECT
+
+
+def test_work_with_none_of_the_users_modules_has_no_edition():
+    assert not edition_of([dask.delayed(sum)([1]), lambda: __import__("json")]).files
+
+
+def test_an_edition_is_read_again_only_after_an_edit(project, tmp_path):
+    first = edition_of(project.rate)
+    assert first.renewed(b"").packed == first.packed
+    (tmp_path / "old_rates_b.py").write_text("RATE = 2")
+    assert b"RATE = 2" in [each.text for each in read_edition(first.renewed(b"").packed)]
+
+
+def test_a_later_batch_of_a_graph_brings_its_own_modules(desk):  # noqa: F811
+    def first(number):
+        return number
+
+    rate = desk.module("def rate(_): return 1").rate
+    graph = {("n", at): (first, at) for at in range(MAX_BATCH_TASKS + 1)}
+    graph |= {"all": (len, list(graph)), "rate": (rate, "all"), "both": (list, ["all", "rate"])}
+    with desk.busy():
+        job = desk.client.get(graph, "both", sync=False)
+        desk.module("def rate(_): return 22")
+    assert job.result() == [MAX_BATCH_TASKS + 1, 1]
+
+
+def test_a_module_that_is_too_long_to_send_runs_from_a_copy_or_fails_its_job(desk):  # noqa: F811
+    def save(rate):
+        return desk.module(f"def rate(_): return {rate}\n#{'-' * MOST_TEXT}").rate
+
+    with desk.busy("first"):
+        unseen = desk.client.submit(save(1), 0)
+        save(22)
+    assert is_told(unseen)
+    assert desk.client.submit(save(22), 1).result() == 22
+    with desk.busy("second"):
+        job = desk.client.submit(save(22), 2)
+        desk.await_arrival(later := desk.client.submit(save(333), 3, priority=100))
+    assert (job.result(), later.result()) == (22, 333)
+
+
+def test_a_worker_with_another_disk_runs_its_own_file(desk, monkeypatch):  # noqa: F811
+    def elsewhere(path, inherited, read=editions._file_at):
+        file = read(path, inherited)
+        return file._replace(source=replace(file.source, disk=1, digest=1, text=b"RATE = 22"))
+
+    monkeypatch.setattr(editions, "_file_at", elsewhere)
+    desk.module("RATE = 1")
+    assert desk.client.submit(lambda: __import__("old_rates").RATE).result() == 1
+
+
+def test_a_tasks_own_tasks_run_its_version_of_a_module_that_its_client_lacks(desk):  # noqa: F811
+    source = (
+        "from slackwater import worker_client\ndef rate(): return {}\n"
+        "def both(pipe):\n    pipe.read_text()\n"
+        "    with worker_client() as client: return rate(), client.submit(rate).result()"
+    )
+    desk.module(source.format(1))
+    os.mkfifo(pipe := desk.data / "pipe")
+    job = desk.client.submit(lambda name: __import__(name).both(pipe), "old_rates")
+    with pipe.open("w"):
+        desk.module(source.format(22))
+    assert job.result() == (1, 1)
+
+
+def test_a_task_replaces_a_module_that_its_job_has_used(desk):  # noqa: F811
+    def rate(*_):
+        return __import__("old_rates").RATE
+
+    def write(_):
+        Path(path).write_text("RATE = 22")
+
+    path = desk.module("RATE = 1").__file__
+    before = dask.delayed(rate)()
+    after = dask.delayed(rate)(dask.delayed(write)(before))
+    assert desk.client.gather(desk.client.compute([before, after])) == [1, 22]
+
+
+def test_a_tasks_own_tasks_run_the_module_that_it_has_written(desk):  # noqa: F811
+    def generate():
+        Path(path).write_text("RATE = 22")
+        with __import__("slackwater").worker_client() as client:
+            return client.submit(lambda: __import__("old_rates").RATE).result()
+
+    path = desk.module("RATE = 1").__file__
+    assert desk.client.submit(generate).result() == 22
