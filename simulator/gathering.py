@@ -82,6 +82,8 @@ class Pieces(Transfer):
         copies, stored = _find(holder, self.blocks)
         on_disk = [copy for copy in copies if not copy.ready]
         seconds = self.seconds(holder.host, self.size)
+        if holder.host is not self.host:
+            holder._count_as_it_leaves(self.size, seconds)
         if stored:
             size = self.size * len(stored) // len(self.blocks)
             seconds = max(seconds, LATENCY + holder.world.store.pipe.carry(size))
@@ -141,13 +143,13 @@ class Gathering:
     def _ask(self, address: str, blocks: Blocks, size: int, relayed: bool) -> None:
         worker, world = self._worker, self._worker.world
         sender = world.addresses.get(address)
-        is_far = sender is not None and sender.host is not worker.host and not relayed
+        is_far = sender is not None and sender.host is not worker.host
 
         def answered(intact: bool) -> None:
             del self._asked[pieces]
-            worker.senders.end(pieces, intact)
-            if intact and is_far and sender:
-                sender.count_sent(size)
+            worker.senders.end(pieces, intact and not relayed)
+            if intact and is_far and relayed:
+                worker.senders.relayed(address)
             if intact:
                 self._arrived += blocks
             elif pieces.is_called_off:

@@ -20,7 +20,7 @@ async def test_bytes_for_other_machines_are_counted_while_a_large_copy_is_under_
             event.ticket.set_result(copy)
 
     arena = SimpleNamespace(view=lambda offset, size: data)
-    peers = Peers(0, arena, None, None, None, net.token, lend, lambda: None, None, Threads(1))
+    peers = Peers(0, arena, None, None, None, net.token, lend, lambda: None, None, Threads(1), None)
     channel = await net.connect(await net.listen(peers.serve), force_tls=tls)
     channel.send(Get([(copy.key, copy.checksum)]))
     assert await is_coming(channel, len(data))

@@ -16,6 +16,7 @@ from slackwater.net.listener import listen
 from slackwater.protocol.exchanges import NOWHERE, GetSections
 from slackwater.runtime.worker.arena import Arena
 from slackwater.runtime.worker.spill.file import SpillFile
+from slackwater.runtime.worker.transfer.routes import Routes
 from slackwater.runtime.worker.transfer.sections import count_buffers
 from slackwater.runtime.worker.transfer.shuffle import Gathering
 
@@ -53,9 +54,8 @@ def gathered(tmp_path, script, on_disk=False):
         ports = [await listen("127.0.0.1", 0, "t", h, max_connections=9) for h in (answer, ignore)]
         sound, silent = (f"tcp://127.0.0.1:{each.port}" for each in ports)
         schedulers = SimpleNamespace(leader=silent)
-        gathering = Gathering(
-            64 * MIB, 1, arena, spill, None, Threads(1), schedulers, "t", ends.put_nowait
-        )
+        parts = Threads(1), schedulers, "t", ends.put_nowait, Routes("t", None, None)
+        gathering = Gathering(64 * MIB, 1, arena, spill, None, *parts)
 
         async def gather(holders, then=None):
             gathering.start(Gather(copy, SECTION, holders))
@@ -137,9 +137,8 @@ def test_a_lone_holder_is_asked_on_several_links_but_keeps_most_of_its_buffers(t
         port = await listen("127.0.0.1", 0, "t", answer, max_connections=99)
         address = f"tcp://127.0.0.1:{port.port}"
         schedulers = SimpleNamespace(leader=address)
-        gathering = Gathering(
-            cap, 4, arena, spill, None, Threads(1), schedulers, "t", ends.put_nowait
-        )
+        parts = Threads(1), schedulers, "t", ends.put_nowait, Routes("t", None, None)
+        gathering = Gathering(cap, 4, arena, spill, None, *parts)
         for copy in copies:
             gathering.start(Gather(copy, SECTION, [(address, holder.wanted)]))
         assert all([(await ends.get()).intact for _ in copies])

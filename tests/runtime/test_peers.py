@@ -19,6 +19,7 @@ from slackwater.net.bulk import Threads
 from slackwater.net.certificate import make_certificate
 from slackwater.protocol.base import as_checksum
 from slackwater.runtime.worker.transfer import peers
+from slackwater.runtime.worker.transfer.routes import Routes
 
 DATA = random.Random(1).randbytes(3 * MIB + 123) + b"this part is packed " * (MIB // 16)
 TOKEN = "t" * 32
@@ -36,7 +37,8 @@ class Node:
         self.bytes, self.copies = bytearray(len(DATA)), {}
         self.received, self.channels = asyncio.Queue(), []
         parts = 128 * MIB, self, self, None, SimpleNamespace(leader=""), TOKEN
-        self.peers = peers.Peers(*parts, self.hear, lambda: None, None, Threads(3))
+        self.routes = Routes(TOKEN, None, None)
+        self.peers = peers.Peers(*parts, self.hear, lambda: None, None, Threads(3), self.routes)
 
     def view(self, offset, size):
         return memoryview(self.bytes)[offset : offset + size]
@@ -67,7 +69,9 @@ def run(main, count):
             for node in nodes:
                 listener = await links.listen("127.0.0.1", 0, TOKEN, node.serve, max_connections=64)
                 listener.use_certificate(certificate)
-                node.address = links.format_address("127.0.0.1", listener.port)
+                node.address = node.routes.address = links.format_address(
+                    "127.0.0.1", listener.port
+                )
                 stack.callback(listener.close)
                 stack.callback(node.peers._pool.close)
             await main(*nodes)

@@ -35,6 +35,7 @@ from slackwater.runtime.worker.spill.file import SpillFile
 from slackwater.runtime.worker.thrift import LinkThrift
 from slackwater.runtime.worker.transfer import sections
 from slackwater.runtime.worker.transfer.packed_sections import as_stretch, receive_stretches
+from slackwater.runtime.worker.transfer.routes import Routes
 from slackwater.runtime.worker.transfer.shuffle import Gathering
 from slackwater.runtime.worker.transfer.stored_blocks import StoredBlocks
 from slackwater.system.packing import NARROWED, Garbled, Series
@@ -286,9 +287,8 @@ def test_only_a_direct_link_to_another_machine_is_packed(tmp_path, monkeypatch, 
             each.use_certificate(make_certificate())
         address, leader = (f"tcp://127.0.0.1:{each.port}" for each in ends)
         ended, schedulers = asyncio.Future(), SimpleNamespace(leader=leader)
-        gathering = Gathering(
-            0, 1, arena, None, None, Threads(1), schedulers, "token", ended.set_result
-        )
+        parts = Threads(1), schedulers, "token", ended.set_result, Routes("token", None, None)
+        gathering = Gathering(0, 1, arena, None, None, *parts)
         copy = Copy(99, head + len(expected), 0, offset=0)
         gathering.start(Gather(copy, 1, [(address, holder.wanted)]))
         try:

@@ -1,4 +1,4 @@
-"""Open bugs in gathering from a machine that is sick, but not lost."""
+"""Gathering from a machine that is sick, but not lost."""
 
 import asyncio
 from types import SimpleNamespace
@@ -14,17 +14,13 @@ from slackwater.exchange import blocks, steps
 from slackwater.net.bulk import Threads
 from slackwater.net.listener import listen
 from slackwater.protocol.exchanges import GetSections
-from slackwater.protocol.workers import Awaited
 from slackwater.runtime.worker.arena import Arena
 from slackwater.runtime.worker.spill.file import SpillFile
-from slackwater.runtime.worker.transfer import senders
+from slackwater.runtime.worker.transfer import detours, senders, shuffle
+from slackwater.runtime.worker.transfer.routes import Routes
 from slackwater.runtime.worker.transfer.shuffle import REQUESTS_A_SLOT, Gathering
 
 SECTION = 1
-
-
-def bug(name):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
 
 
 async def gather_by_relay(tmp_path):
@@ -39,23 +35,22 @@ async def gather_by_relay(tmp_path):
 
     def break_off(_, writer):
         dialled.add(writer.get_extra_info("sockname"))
-        gathering.senders.tick()
+        routes.senders.tick()
         writer.close()
 
     async def relay(channel, _):
         while True:
             request = await channel.receive(Decoder(GetSections))
-            gathering.senders.tick()
+            routes.senders.tick()
             await holder.sections.serve(channel, request)
-
-    def report(news):
-        (reports.append if isinstance(news, Awaited) else ends.put_nowait)(news)
 
     sick = [await asyncio.start_server(break_off, "127.0.0.1", 0) for _ in holder.wanted]
     port = await listen("127.0.0.1", 0, "t", relay, max_connections=99)
     schedulers = SimpleNamespace(leader=f"tcp://127.0.0.1:{port.port}")
-    gathering = Gathering(64 * MIB, 1, arena, spill, None, Threads(1), schedulers, "t", report)
-    gathering.address = "tcp://127.0.0.2:1"
+    routes = Routes("t", reports.append, None)
+    parts = Threads(1), schedulers, "t", ends.put_nowait, routes
+    gathering = Gathering(64 * MIB, 1, arena, spill, None, *parts)
+    routes.address = "tcp://127.0.0.2:1"
     addresses = [f"tcp://127.0.0.1:{each.sockets[0].getsockname()[1]}" for each in sick]
     holders = [(address, [block]) for address, block in zip(addresses, holder.wanted, strict=True)]
     gathering.start(Gather(Copy(99, size, 0, offset=0), SECTION, holders))
@@ -67,14 +62,63 @@ async def gather_by_relay(tmp_path):
     return len(dialled), reports
 
 
-@bug("half-cut-machine-stalls-shuffles")
 def test_a_machine_that_only_the_relay_reaches_is_not_dialled_for_each_of_its_workers(tmp_path):
     dialled, _ = asyncio.run(gather_by_relay(tmp_path))
     assert dialled <= 2 * REQUESTS_A_SLOT
 
 
-@bug("slow-link-is-given-up-piecemeal")
 def test_a_wait_for_a_handshake_or_the_relay_is_reported(tmp_path, monkeypatch):
     monkeypatch.setattr(senders, "LONG_SECONDS", 0.0)
     _, reports = asyncio.run(gather_by_relay(tmp_path))
-    assert reports
+    assert any(each.senders for each in reports) and any(each.relayed for each in reports)
+    assert not any(each.answered for each in reports)
+
+
+def test_a_detour_covers_its_machine_until_a_link_opens_in_the_background(monkeypatch):
+    async def main():
+        refusals, was_dialled = [1, 2], asyncio.Event()
+
+        async def connect(*_):
+            if refusals:
+                raise ConnectionError(refusals.pop())
+            was_dialled.set()
+            return SimpleNamespace(close=int)
+
+        monkeypatch.setattr(detours.links, "connect", connect)
+        (known := detours.Detours("t")).add("tcp://a:1")
+        assert known.has("tcp://a:2") and not known.has("tcp://b:1")
+        await was_dialled.wait()
+        assert not known.has("tcp://a:1")
+
+    monkeypatch.setattr(detours, "FIRST_PAUSE", 0.001)
+    asyncio.run(main())
+
+
+def test_links_that_are_slow_to_open_keep_no_other_request_from_its_turn(tmp_path, monkeypatch):
+    """All holders but the last never answer a handshake."""
+    holder, arena, count = Holder(tmp_path, 0), Arena(64 * MIB), 2 * REQUESTS_A_SLOT
+
+    async def main():
+        was_asked, hung = asyncio.Event(), []
+
+        async def answer(channel, _):
+            await channel.receive(Decoder(GetSections))
+            was_asked.set()
+
+        ports = [
+            await asyncio.start_server(lambda _, it: hung.append(it), "127.0.0.1", 0)
+            for _ in range(count)
+        ]
+        sound = await listen("127.0.0.1", 0, "t", answer, max_connections=9)
+        numbers = [*(each.sockets[0].getsockname()[1] for each in ports), sound.port]
+        holders = [(f"tcp://127.0.0.1:{n}", [holder.wanted[at]]) for at, n in enumerate(numbers)]
+        parts = Threads(1), SimpleNamespace(leader=holders[0][0]), "t", int, Routes("t", None, None)
+        gathering = Gathering(256 * MIB, 1, arena, None, None, *parts)
+        gathering.start(Gather(Copy(99, 32 * MIB, 0, offset=0), SECTION, holders))
+        await asyncio.wait_for(was_asked.wait(), 30)
+        for each in (*ports, sound, *hung):
+            each.close()
+
+    monkeypatch.setattr("random.shuffle", lambda _: None)
+    monkeypatch.setattr(shuffle, "BUSY_SECONDS", 600)
+    asyncio.run(main())

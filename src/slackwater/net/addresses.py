@@ -37,6 +37,11 @@ def parse_address(text: str) -> tuple[str, int]:
     return host, int(port)
 
 
+def machine_of(address: str) -> str:
+    """What the addresses of one machine's workers have in common."""
+    return address.rpartition(":")[0]
+
+
 def normal_addresses(text: str) -> str:
     """Reads one address, or a scheduler's and its standbys' with commas between them."""
     found = [each for each in text.split(",") if each.strip()] or [text]

@@ -18,6 +18,7 @@ __all__ = [
     "Listener",
     "Pool",
     "Purpose",
+    "Unreached",
     "WrongToken",
     "WrongVersion",
     "connect",
@@ -27,6 +28,10 @@ __all__ = [
 ]
 
 POOL_IDLE_SECONDS = 5.0
+
+
+class Unreached(TimeoutError):
+    """Not even the other machine's kernel has answered."""
 
 
 async def _dial(host: str, port: int) -> Channel:
@@ -55,6 +60,7 @@ async def connect(
             return await how(address, each, purpose, timeout, dial=dial)
     host, port = parse_address(address)
     deadline = asyncio.get_running_loop().time() + timeout
+    channel = None
     try:
         async with asyncio.timeout_at(deadline) as limit:
             channel = await dial(host, port)
@@ -65,7 +71,8 @@ async def connect(
                 channel.abort()
                 raise
     except TimeoutError:
-        raise TimeoutError(f"{address} did not answer within {timeout:g} s") from None
+        kind = TimeoutError if channel else Unreached
+        raise kind(f"{address} did not answer within {timeout:g} s") from None
     channel.address = address
     return channel
 
@@ -100,6 +107,10 @@ class Pool:
             raise
         if not channel.closed:
             self._keep(address, channel)
+
+    def has(self, address: str) -> bool:
+        """Whether an idle channel to it is kept."""
+        return any(peer == address for peer, _ in self._idle.values())
 
     def close(self) -> None:
         """Closes the idle channels now, and the others as they come back."""

@@ -19,6 +19,7 @@ from slackwater.protocol.intents import Intent, IntentRecorded
 from slackwater.protocol.libraries import Expected
 from slackwater.protocol.observing import Probe, Probed, Seen, Spent, Timed
 from slackwater.protocol.plugins import PluginState
+from slackwater.protocol.post import Post
 from slackwater.protocol.stamps import Stamps
 from slackwater.protocol.store import Deposit, Deposited, Proxy, Unserved, UseStore
 from slackwater.protocol.tasks import Describe as Describe
@@ -267,5 +268,5 @@ FromWatchers = Spent | Seen | Timed | Probed | Awaited | PluginState
 OfHoldings = Inventory | Bequest | Inherited | Deposited | Unserved | Intent
 OfItself = Register | Health | Heeded | Fenced | Farewell
 ToItself = WorkerWelcome | Rejected | Stop | Jury | Fence | UseStore | Deposit | IntentRecorded
-FromWorker = OfHoldings | OfItself | FromWatchers | FromStore | FromTasks
-ToWorker = ToItself | OfFolder | Ping | Probe | ToStore | ToTasks | Expected | Proxy
+FromWorker = OfHoldings | OfItself | FromWatchers | FromStore | FromTasks | Post
+ToWorker = ToItself | OfFolder | Ping | Probe | ToStore | ToTasks | Expected | Proxy | Post

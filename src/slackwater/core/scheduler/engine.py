@@ -46,6 +46,7 @@ from slackwater.core.scheduler.tasks.transitions import Transitions
 from slackwater.core.scheduler.workers.environments import Environments
 from slackwater.core.scheduler.workers.membership import Membership
 from slackwater.core.scheduler.workers.misfits import Misfits
+from slackwater.core.scheduler.workers.post_office import PostOffice
 from slackwater.core.scheduler.workers.printing import Printing
 from slackwater.core.scheduler.workers.probes import Probes
 from slackwater.core.scheduler.workers.reachability import Reachability
@@ -61,6 +62,7 @@ from slackwater.protocol.exchanges import SectionSizes, Stalled
 from slackwater.protocol.intents import Intent
 from slackwater.protocol.observing import Probed, Seen, Spent, Timed
 from slackwater.protocol.plugins import PluginState
+from slackwater.protocol.post import GetByPost, Posted
 from slackwater.protocol.store import Deposited, Unserved
 from slackwater.protocol.tasks import Acted, Recorded, Renew, Restarting
 from slackwater.protocol.truces import Farewell, Fenced, Heeded
@@ -222,6 +224,8 @@ class Engine:
             workers.Awaited: members.heard_of,
             SectionSizes: self.exchanges.measured,
             Stalled: self.exchanges.stalled,
+            GetByPost: (post := PostOffice(cluster)).asked,
+            Posted: post.answered,
             Seen: lambda worker, seen: note_seen(cluster, worker, seen),
             Timed: lambda worker, timed: note_timed(cluster, worker, timed),
             Probed: self.probes.answered,

@@ -38,6 +38,7 @@ from slackwater.protocol.environments import NAME
 from slackwater.protocol.intents import Intent, IntentRecorded
 from slackwater.protocol.observing import Probe, Probed
 from slackwater.protocol.plugins import LastWords, PluginState
+from slackwater.protocol.post import GetByPost, Post, Posted
 from slackwater.protocol.store import Deposit, Deposited, Proxy, Unserved, UseStore
 from slackwater.protocol.tasks import Erred, Run
 from slackwater.protocol.tokens import Keyring, Tokens
@@ -56,6 +57,7 @@ from slackwater.runtime.worker.spill.file import SpillFile
 from slackwater.runtime.worker.spill.owners import take_successors_note
 from slackwater.runtime.worker.transfer.depositing import Depositing
 from slackwater.runtime.worker.transfer.peers import Peers
+from slackwater.runtime.worker.transfer.routes import Routes
 from slackwater.runtime.worker.transfer.sections import Sections
 from slackwater.runtime.worker.transfer.shuffle import Gathering, count_links
 from slackwater.runtime.worker.transfer.stored_blocks import StoredBlocks
@@ -154,6 +156,7 @@ class Worker:
             self._stored,
         )
         threads = Threads(min(1 + settings.slots // 2, MOST_LINK_THREADS))
+        self._routes = routes = Routes(token, self._act_on, self._post)
         self._gathering = Gathering(
             settings.memory_limit,
             settings.slots,
@@ -164,6 +167,7 @@ class Worker:
             schedulers,
             token,
             self._act_on,
+            routes,
         )
         self._pleas = Pleas(machine, token, self._step)
         self._peers = Peers(
@@ -177,6 +181,7 @@ class Worker:
             self._step,
             self._pleas.answer,
             threads,
+            routes,
         )
         self._depositing = Depositing(
             machine.ledger, arena, spill, self._peers.lend, self._act_on, self._answer
@@ -311,7 +316,7 @@ class Worker:
             self._unsent.clear()
             channel.favour()
             self._channel = channel
-            self._gathering.address = address = self._address(channel)
+            self._routes.address = address = self._address(channel)
             self._slots.packages.address = address
             self._act_on(events.Connected(address, self._process_id, known))
             await channel.pump(_TO_WORKER, self._hear)
@@ -383,12 +388,21 @@ class Worker:
                 self._stored.told(message)
             elif isinstance(message, IntentRecorded):
                 self._intents.answered(message)
+            elif isinstance(message, GetByPost):
+                self._peers.serve_by_post(message, self._post)
+            elif isinstance(message, Posted):
+                self._routes.post.answered(message)
             self._machine.handle(message, now)
         self._step()
 
     def _answer(self, answer: Probed | Deposited | Unserved | Intent | Tokens) -> None:
         self._unsent.append(answer)
         self._send()
+
+    def _post(self, message: Post) -> None:
+        """With the others of this turn of the loop."""
+        self._send_later(message)
+        self._loop.call_soon(self._send)
 
     def _send_later(self, message: link.FromWorker) -> None:
         """With the next report or heartbeat."""
@@ -403,7 +417,7 @@ class Worker:
             spill, peers = self._spill, self._peers
             rates = spill.rate.value, peers.rate, spill.free_space, peers.sent, peers.reading
             self._report(events.Rates(*rates, spill.disk_size, peers.served, spill.file_system))
-            self._gathering.senders.tick()
+            self._routes.senders.tick()
             self._slots.tick()
             spill.catalogue.recorders = self._machine.recorders
             spill.catalogue.flush()

@@ -11,6 +11,7 @@ from functools import partial
 from typing import cast
 
 from msgspec.msgpack import Decoder
+from xxhash import xxh3_64_intdigest
 
 from slackwater.config.limits import KIB, MIB, STALL_SECONDS
 from slackwater.core.worker.effects import Busy, Copy, Send
@@ -18,13 +19,16 @@ from slackwater.core.worker.events import Doubted, Event, Lagging, Received, Req
 from slackwater.net.blobs import REQUEST_BYTES, receive_result, send_slowly
 from slackwater.net.bulk import Threads
 from slackwater.net.channel import Channel
-from slackwater.net.links import Pool, Purpose
+from slackwater.net.links import Pool, Purpose, Unreached
 from slackwater.net.schedulers import Schedulers
+from slackwater.protocol.base import as_checksum
 from slackwater.protocol.exchanges import GetSections
+from slackwater.protocol.post import MOST_POSTED, GetByPost, Posted
 from slackwater.protocol.store import IN_STORE
 from slackwater.protocol.tokens import Token
 from slackwater.protocol.transfers import ABSENT, Blob, Follow, Get, Piece, Vouch
 from slackwater.protocol.truces import Fence, Fenced, Plea, Truce
+from slackwater.runtime.serving import Errands
 from slackwater.runtime.worker.arena import Arena
 from slackwater.runtime.worker.rates import Rate
 from slackwater.runtime.worker.spill.file import Damaged, SpillFile, Unreadable
@@ -35,13 +39,13 @@ from slackwater.runtime.worker.transfer.broadcast import (
     pass_on_from_disk,
     watch,
 )
+from slackwater.runtime.worker.transfer.routes import Routes
 from slackwater.runtime.worker.transfer.sections import Sections
-from slackwater.runtime.worker.transfer.shuffle import count_links
+from slackwater.runtime.worker.transfer.shuffle import count_at_once
 
 PEERS_AT_ONCE = 8
 # A fetch of so few bytes waits for round trips, not for bandwidth: journal/many-small-inputs.md.
 TINY_BYTES = 64 * KIB
-MOST_TINY_AT_ONCE = 64  # all their handshakes may be computed in one turn of the loop
 MOST_LINKS = 4  # to one peer, as a busy one takes several turns of its loop for each result
 IDLE_LINKS = 24
 BATCH_RESULTS = 64
@@ -67,9 +71,12 @@ class Peers:
         step: Callable[[], None],
         answer: Callable[[Plea | Fence], Truce | Fenced],
         threads: Threads,
+        routes: Routes,
     ) -> None:
         """`report` tells the machine of an event, and `step` has it act on those so far."""
         self._threads = threads
+        self._routes = routes
+        self._posting = Errands()
         self._links_a_peer = min(threads.each, MOST_LINKS)
         self.sent = 0  # bytes, to other machines, as they leave: a busy link must not look idle
         self.served = 0  # likewise, to anyone
@@ -83,8 +90,7 @@ class Peers:
         self._answer = answer
         self._pool = Pool(token, IDLE_LINKS)
         self._turns = asyncio.Semaphore(PEERS_AT_ONCE)
-        tiny_at_once = min(max(count_links(cap) // 4, PEERS_AT_ONCE), MOST_TINY_AT_ONCE)
-        self._tiny_turns = asyncio.Semaphore(tiny_at_once)
+        self._tiny_turns = asyncio.Semaphore(count_at_once(cap))
         self._queues: dict[str, tuple[deque[Copy], set[asyncio.Task[None]]]] = {}
         self._arrivals: dict[Copy, Arrival] = {}
         self._following: dict[Copy, asyncio.Task[None]] = {}
@@ -133,6 +139,34 @@ class Peers:
                 for key, checksum in request.wanted:
                     if not await self.lend(key, checksum, send):
                         channel.send(Piece(ABSENT, 0, 0) if request.worth else Blob(ABSENT))
+
+    def serve_by_post(self, request: GetByPost, answer: Callable[[Posted], None]) -> None:
+        async def serve() -> None:
+            data = None
+            with contextlib.suppress(OSError):
+                data = await (self._whole if request.section is None else self._section)(request)
+            answer(Posted(request.peer, request.number, data))
+
+        self._posting.start(serve())
+
+    async def _whole(self, request: GetByPost) -> bytes | None:
+        """Only what is in memory, since its reader does not wait long."""
+        parts: list[bytes] = []
+
+        async def add(copy: Copy) -> None:
+            if copy.ready and sum(map(len, parts)) + copy.size <= request.size:
+                parts.append(copy.data or bytes(self._arena.view(copy.offset, copy.size)))
+
+        for key, checksum in request.wanted:
+            await self.lend(key, checksum, add)
+        return b"".join(parts) if len(parts) == len(request.wanted) else None
+
+    async def _section(self, request: GetByPost) -> bytes | None:
+        pieces, size = await self._sections.locate(request.section or 0, request.wanted)
+        if size > request.size:
+            return None
+        await self._sections.copy(pieces, memoryview(data := bytearray(size)))
+        return bytes(data)
 
     async def _is_vouched_for(self, ticket: int) -> bool:
         """Only the scheduler knows of revocations. A client that is turned away asks it next."""
@@ -255,18 +289,28 @@ class Peers:
     async def _fetch_all(self, address: str) -> None:
         """Runs one of the links to a peer."""
         (queue, links), batch, fresh = self._queues[address], deque[Copy](), False
+        while self._is_for_post(address, queue) and not batch:
+            batch = _next_batch(queue, 1)
+            await self._get_by_post(address, batch)
         while batch or queue:
-            reused = False
+            reused, target = False, address or self._schedulers.leader
             turns = self._tiny_turns if _is_tiny(batch or queue) else self._turns
             try:
-                target = address or self._schedulers.leader
-                async with turns, self._pool.channel(target, fresh=fresh) as channel:
+                async with turns, contextlib.AsyncExitStack() as stack:
+                    if address and self._routes.detours.has(address):
+                        raise ConnectionError("its machine can't be reached")
+                    stack.enter_context(self._routes.waiting(address, target))
+                    channel = await stack.enter_async_context(
+                        self._pool.channel(target, fresh=fresh)
+                    )
                     reused, fresh, channel.threads = channel.reused, False, self._threads
                     batch = batch or _next_batch(queue, len(links))
                     # One that has grown meanwhile waits for the other kind of turn.
                     if batch and (turns is self._turns or _is_tiny(batch)):
                         await self._fetch_some(channel, address, batch)
             except OSError as error:
+                if address and isinstance(error, Unreached):
+                    self._routes.detours.add(address)
                 # The peer may have closed a pooled link as idle just as it was used.
                 fresh = reused and isinstance(error, ConnectionError)
                 while (failed := batch or queue) and not fresh:
@@ -275,6 +319,25 @@ class Peers:
         links.difference_update([asyncio.current_task()])
         if not links:
             del self._queues[address]
+
+    def _is_for_post(self, address: str, queue: deque[Copy]) -> bool:
+        """Whether these are few bytes for a handshake, with more peers to ask than links kept."""
+        if not (queue and len(self._queues) > IDLE_LINKS and _is_tiny(queue, MOST_POSTED)):
+            return False
+        is_in_memory = not any(copy.window for copy in queue)
+        return is_in_memory and self._routes.is_far(address) and not self._pool.has(address)
+
+    async def _get_by_post(self, address: str, batch: deque[Copy]) -> None:
+        """Takes each copy off the batch as it reports it. The rest are left for a link."""
+        wanted = [(copy.true_key, copy.checksum) for copy in batch]
+        data = await self._routes.post.get(address, wanted, sum(copy.size for copy in batch))
+        while batch and data:
+            part, data = data[: (copy := batch[0]).size], data[copy.size :]
+            if (len(part), as_checksum(xxh3_64_intdigest(part))) != (copy.size, copy.checksum):
+                break
+            self._arena.view(copy.offset, copy.size)[:] = part
+            self._report(Received(batch.popleft(), address, intact=True))
+        self._step()
 
     async def _fetch_some(self, channel: Channel, address: str, batch: deque[Copy]) -> None:
         """Takes each copy off the batch as it reports it."""
@@ -307,8 +370,8 @@ class Peers:
                 self._step()
 
 
-def _is_tiny(copies: deque[Copy]) -> bool:
-    return len(copies) <= BATCH_RESULTS and sum(copy.size for copy in copies) <= TINY_BYTES
+def _is_tiny(copies: deque[Copy], most: int = TINY_BYTES) -> bool:
+    return len(copies) <= BATCH_RESULTS and sum(copy.size for copy in copies) <= most
 
 
 def _next_batch(queue: deque[Copy], links: int) -> deque[Copy]:

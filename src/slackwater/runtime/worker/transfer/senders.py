@@ -1,4 +1,4 @@
-"""Tells the scheduler which other machines' workers keep this one waiting in an exchange."""
+"""Tells the scheduler which other machines' workers keep this one waiting for bytes."""
 
 from __future__ import annotations
 
@@ -18,6 +18,7 @@ class Senders:
         self._clock = clock
         self._asked: dict[object, tuple[str, float]] = {}  # whom and when, by request
         self._answered: set[str] = set()  # after a long wait, since the last report
+        self._relayed: set[str] = set()  # since then
         self._reported = 0.0
 
     def begin(self, request: object, address: str) -> None:
@@ -27,12 +28,16 @@ class Senders:
         if (asked := self._asked.pop(request, None)) and arrived and self._is_long(asked[1]):
             self._answered.add(asked[0])
 
+    def relayed(self, address: str) -> None:
+        self._relayed.add(address)
+
     def tick(self) -> None:
         if self._is_long(self._reported):
             late = {address for address, when in self._asked.values() if self._is_long(when)}
-            if late or self._answered:
-                self._report(Awaited(sorted(late | self._answered), sorted(self._answered)))
-            self._reported, self._answered = self._clock(), set()
+            answered, relayed = self._answered, self._relayed
+            self._reported, self._answered, self._relayed = self._clock(), set(), set()
+            if late or answered or relayed:
+                self._report(Awaited(sorted(late | answered), sorted(answered), sorted(relayed)))
 
     def _is_long(self, since: float) -> bool:
         return self._clock() - since >= LONG_SECONDS

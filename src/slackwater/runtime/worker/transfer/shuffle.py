@@ -6,9 +6,8 @@ import asyncio
 import contextlib
 import random
 import resource
-import time
 from collections import Counter
-from collections.abc import Callable, Coroutine
+from collections.abc import AsyncIterator, Callable, Coroutine
 from dataclasses import dataclass, field
 
 from slackwater.config.limits import MIB
@@ -21,19 +20,25 @@ from slackwater.net.channel import Channel
 from slackwater.net.links import Pool
 from slackwater.net.schedulers import Schedulers
 from slackwater.protocol.exchanges import NOWHERE, Blocks, GetSections, Holders
+from slackwater.protocol.post import MOST_POSTED
 from slackwater.protocol.tokens import Token
-from slackwater.protocol.workers import Awaited
 from slackwater.runtime.serving import Errands
 from slackwater.runtime.worker.arena import Arena
 from slackwater.runtime.worker.spill.file import SpillFile
 from slackwater.runtime.worker.thrift import LinkThrift
+from slackwater.runtime.worker.transfer.allowance import Allowance
 from slackwater.runtime.worker.transfer.appending import Appending, checker
 from slackwater.runtime.worker.transfer.packed_sections import receive_stretches
+from slackwater.runtime.worker.transfer.routes import Routes
 from slackwater.runtime.worker.transfer.sections import Section, Sections, count_buffers
-from slackwater.runtime.worker.transfer.senders import Senders
 from slackwater.serialization import buffer_head
 
-REQUESTS_A_SLOT = 6  # under way at once; more only overflow a machine that has many workers
+REQUESTS_A_SLOT = 6  # large ones under way at once; more only overflow a machine with many workers
+LARGE_REQUEST = MIB  # a smaller one takes only its share of a turn
+MOST_AT_ONCE = 64  # links in use, as all their handshakes may be computed in one turn of the loop
+LEAST_AT_ONCE = 8
+SILENT_SECONDS = 1.5  # after which a request gives up its turn: a live holder speaks each second
+LEAST_POSTED_HOLDERS = 2 * blocks.MOST_PEERS  # with fewer, the links serve for later outputs too
 CAP_A_LINK = 4 * MIB // 3  # an encrypted link takes about 50 KiB at each end
 LINK_SECONDS = 30.0  # for which an unused link is kept: a holder's turn may come that seldom
 BUSY_SECONDS = 15.0  # more for a handshake, since giving up adds to a busy holder's work
@@ -41,7 +46,6 @@ REQUEST_BLOCKS = 1_024  # so that a request stays within its limit
 LEAST_REQUEST = MIB  # on average, for a holder's blocks to be asked for in several
 BUFFERS_A_LINK = 4  # a reader that freezes keeps one for each link, and must leave others theirs
 RETRY_SECONDS = 0.2
-DETOUR_SECONDS = 30.0  # for which a holder that only the scheduler could reach is asked there
 
 
 @dataclass(slots=True, eq=False)
@@ -66,6 +70,20 @@ class _Progress:
             raise ConnectionError("a holder sent more than the scheduler measured")
         self.filled += size
         return self.filled - size
+
+
+@dataclass(slots=True)
+class _Request:
+    """To one holder, by whichever route."""
+
+    progress: _Progress
+    message: GetSections
+    expected: int = 0  # bytes, if every block has as many
+    region: tuple[int, int] | None = None  # of the result, that they go to
+
+    def arrived(self) -> None:
+        self.progress.regions += [self.region] if self.region else []
+        self.progress.done.update(key for key, _ in self.message.blocks)
 
 
 async def _append(
@@ -98,6 +116,11 @@ def count_links(cap: int) -> int:
     return min(cap // CAP_A_LINK, descriptors // 4)
 
 
+def count_at_once(cap: int) -> int:
+    """How many links a worker may be opening or using for requests that are small."""
+    return min(max(count_links(cap) // 4, LEAST_AT_ONCE), MOST_AT_ONCE)
+
+
 class Gathering:
     """Each `start` ends in one Received. What has arrived is never asked for again."""
 
@@ -111,21 +134,21 @@ class Gathering:
         threads: Threads,
         schedulers: Schedulers,
         token: Token,
-        ended: Callable[[Received | Awaited], None],
+        ended: Callable[[Received], None],
+        routes: Routes,
     ) -> None:
-        self.address = ""  # this worker's own
+        self._routes = routes
         self._arena, self._spill = arena, spill
         self._sections, self._buffers = sections, count_buffers(cap)
         self._threads = threads
         self._schedulers = schedulers
-        self.senders = Senders(ended)
         self._thrift = LinkThrift(threads.each)
         self._ended = ended
         self._pool = Pool(token, count_links(cap), LINK_SECONDS, BUSY_SECONDS)
-        self._turns = asyncio.Semaphore(REQUESTS_A_SLOT * slots)
+        self._places = asyncio.Semaphore(max(count_at_once(cap), REQUESTS_A_SLOT * slots))
+        self._turns = Allowance(REQUESTS_A_SLOT * slots * LARGE_REQUEST)
         self._links: dict[str, asyncio.Semaphore] = {}  # by holder
         self._link_users: Counter[str] = Counter()
-        self._detours: dict[str, float] = {}  # until when
         self._unfinished: dict[int, _Progress] = {}
         self._running = Errands()
         self._under_way: set[_Progress] = set()
@@ -186,9 +209,12 @@ class Gathering:
                 step = min(-(-len(wanted) // parts) or 1, REQUEST_BLOCKS)
                 requests += [(address, wanted[at:][:step]) for at in range(0, len(wanted), step)]
         random.shuffle(requests)  # or every reader would start at the same holder
-        asking = progress.requests = {
-            asyncio.create_task(self._ask(progress, section, *each)): each for each in requests
-        }
+        listed = sum(len(held) for _, held in progress.holders)
+        asking = progress.requests = {}
+        for address, wanted in requests:
+            request = _Request(progress, GetSections(section, wanted, address))
+            request.expected = progress.copy.size * len(wanted) // listed
+            asking[asyncio.create_task(self._ask(request))] = address, wanted
         await asyncio.gather(*asking, return_exceptions=True)
         if not progress.on_disk:
             self._close_gaps(progress)
@@ -202,19 +228,41 @@ class Gathering:
         """
         return max(self._buffers // max(len(progress.holders), BUFFERS_A_LINK), 1)
 
-    async def _ask(self, progress: _Progress, section: int, holder: str, wanted: Blocks) -> bool:
+    async def _ask(self, request: _Request) -> bool:
+        progress, message, holder = request.progress, request.message, request.message.holder
+        if await self._get_by_post(request):
+            return True
         link = self._links.setdefault(holder, asyncio.Semaphore(self._links_to_each(progress)))
         self._link_users[holder] += 1
         try:
             turn = progress.turn if progress.on_disk else contextlib.nullcontext()
-            async with turn, link, self._turns:
-                if holder == self.address:
-                    return await self._copy_own(progress, section, wanted)
-                return await self._fetch(progress, GetSections(section, wanted, holder))
+            async with turn, link, self._places:
+                if holder != self._routes.address:
+                    return await self._fetch(request)
+                async with self._turns.take(min(request.expected, LARGE_REQUEST)):
+                    return await self._copy_own(progress, message.section, message.blocks)
         finally:
             self._link_users[holder] -= 1
             if not self._link_users[holder]:
                 del self._link_users[holder], self._links[holder]
+
+    async def _get_by_post(self, request: _Request) -> bool:
+        """For a tiny part of an output that has very many holders."""
+        progress, message, holder = request.progress, request.message, request.message.holder
+        is_tiny = (most := 4 * request.expected) <= MOST_POSTED and not progress.on_disk
+        if not (is_tiny and len(progress.holders) > LEAST_POSTED_HOLDERS):
+            return False
+        if not self._routes.is_far(holder) or self._pool.has(holder):
+            return False
+        data = await self._routes.post.get(holder, message.blocks, most, message.section)
+        if data is None or progress.filled + len(data) > progress.copy.size:
+            return False
+        (arriving := blocks.Arriving(memoryview(data))).seen(len(data))
+        if arriving.is_intact:
+            request.region = progress.claim(len(data)), len(data)
+            self._view(progress, *request.region)[:] = data
+            request.arrived()
+        return arriving.is_intact
 
     async def _copy_own(self, progress: _Progress, section: int, wanted: Blocks) -> bool:
         try:
@@ -237,49 +285,71 @@ class Gathering:
                     await file.add(part)
         return True
 
-    async def _fetch(self, progress: _Progress, request: GetSections) -> bool:
-        """Asks the holder twice, as it may be busy or a kept link stale; then the scheduler."""
-        holder, region = request.holder, None
-        direct = self._detours.get(holder, 0.0) < time.monotonic()
-        routes = [(holder, False), (holder, True)] if direct else []
-        routes.append((self._schedulers.leader, True))
+    async def _fetch(self, request: _Request) -> bool:
+        """Asks the holder and then the scheduler. Each is asked twice, as it may be busy or a kept
+        link stale."""
+        message, holder, detours = request.message, request.message.holder, self._routes.detours
+        leader, has_failed = self._schedulers.leader, False
+        routes = [(holder, False), (holder, True), (leader, False), (leader, True)]
         while routes:
             target, fresh = routes.pop(0)
-            try:
-                async with self._pool.channel(target, fresh=fresh) as channel:
-                    channel.threads = self._threads
-                    is_far = channel.encrypted and target == holder and not progress.on_disk
-                    request.worth = self._thrift.worth if is_far else 0.0
-                    if is_far:
-                        self.senders.begin(channel, holder)
-                    try:
-                        channel.send(request)
-                        if (size := await announced_size(channel)) < 0:
-                            return False
-                        if file := progress.on_disk:
-                            coming = _received(file, channel, size)
-                            is_intact = await _append(progress, file, size, coming)
-                        else:
-                            if region is None or region[1] != size:
-                                region = progress.claim(size), size
-                            view = self._view(progress, *region)
-                            is_intact = await self._receive(channel, view, is_far)
-                        self.senders.end(channel, arrived=True)
-                    finally:
-                        self.senders.end(channel, arrived=False)
-            except OSError:
+            if target == holder and detours.has(holder):
                 continue
+            try:
+                is_intact = await self._ask_at(request, target, fresh)
+            except OSError:
+                has_failed |= target == holder and fresh
+                continue
+            if is_intact is None:
+                return False
             if is_intact:
-                if direct and target != holder:
-                    self._detours[holder] = time.monotonic() + DETOUR_SECONDS
-                progress.regions += [region] if region else []
-                progress.done.update(key for key, _ in request.blocks)
+                if target != holder:
+                    self._routes.was_relayed(holder, is_news=has_failed)
+                request.arrived()
                 return True
-            if not request.checked:  # the holder must find out whether its block is damaged
-                request.checked = True
+            if not message.checked:  # the holder must find out whether its block is damaged
+                message.checked = True
                 routes.insert(0, (target, fresh))
-        self._detours.pop(holder, None)
+        detours.remove(holder)
         return False
+
+    async def _ask_at(self, request: _Request, target: str, fresh: bool) -> bool | None:
+        """A link is opened before its turn, so that no other waits for a handshake."""
+        async with contextlib.AsyncExitStack() as stack:
+            with self._routes.waiting(holder := request.message.holder, target):
+                channel = await stack.enter_async_context(self._pool.channel(target, fresh=fresh))
+            await stack.enter_async_context(self._turn(channel, request.expected))
+            if channel.closed:  # as idle, by a holder that has many readers
+                with self._routes.waiting(holder, target):
+                    channel = await stack.enter_async_context(self._pool.channel(target))
+            with self._routes.waiting(holder, target):
+                return await self._read(request, channel, target == holder)
+
+    @contextlib.asynccontextmanager
+    async def _turn(self, channel: Channel, size: int) -> AsyncIterator[None]:
+        async with self._turns.take(min(size, LARGE_REQUEST)) as give_back:
+            heard = channel.last_heard
+            timer = asyncio.get_running_loop().call_later(
+                SILENT_SECONDS, lambda: channel.last_heard == heard and give_back()
+            )
+            try:
+                yield
+            finally:
+                timer.cancel()
+
+    async def _read(self, request: _Request, channel: Channel, is_direct: bool) -> bool | None:
+        """Whether the sections are intact, or None if a block is not there."""
+        progress, channel.threads = request.progress, self._threads
+        may_pack = channel.encrypted and is_direct and not progress.on_disk
+        request.message.worth = self._thrift.worth if may_pack else 0.0
+        channel.send(request.message)
+        if (size := await announced_size(channel)) < 0:
+            return None
+        if file := progress.on_disk:
+            return await _append(progress, file, size, _received(file, channel, size))
+        if request.region is None or request.region[1] != size:
+            request.region = progress.claim(size), size
+        return await self._receive(channel, self._view(progress, *request.region), may_pack)
 
     async def _receive(self, channel: Channel, view: memoryview, is_far: bool) -> bool:
         arriving = blocks.Arriving(view)
