@@ -121,7 +121,7 @@ class Gathering:
         self._ask_all()
 
     def redirect(self, order: Redirect) -> None:
-        if order.former is self._holders:
+        if order.covers(self.copy, self._holders):
             self._holders, listed = order.holders, dict(order.holders)
             for pieces, address in self._asked.items():
                 if not set(listed.get(address, ())).issuperset(pieces.blocks):
@@ -147,7 +147,7 @@ class Gathering:
 
         def answered(intact: bool) -> None:
             del self._asked[pieces]
-            worker.senders.end(pieces, intact and not relayed)
+            worker.senders.end(pieces, intact and not relayed, size)
             if intact and is_far and relayed:
                 worker.senders.relayed(address)
             if intact:

@@ -59,9 +59,9 @@ def gathered(tmp_path, script, on_disk=False):
 
         async def gather(holders, then=None):
             gathering.start(Gather(copy, SECTION, holders))
-            if then:
+            if then is not None:
                 await asked.wait()
-                gathering.redirect(Redirect(holders, then))
+                gathering.redirect(Redirect(holders if then else copy, then))
             return await ends.get()
 
         try:
@@ -149,3 +149,12 @@ def test_a_lone_holder_is_asked_on_several_links_but_keeps_most_of_its_buffers(t
     assert sorted(key for each in asked for key in each) == sorted([*range(30)] * 3)
     for copy in copies:
         assert pieces(arena.view(copy.offset, size)[blocks.GATHERED_HEAD :]) == pieces(expected)
+
+
+def test_a_gather_that_is_called_off_ends_at_once_and_can_begin_again(tmp_path):
+    async def script(gather, holder, sound, silent):
+        end = await gather([(sound, holder.wanted[:15]), (silent, holder.wanted[15:])], then=[])
+        assert not end.intact
+        return await gather([(sound, holder.wanted)])
+
+    assert set(gathered(tmp_path, script)) == set(range(30))

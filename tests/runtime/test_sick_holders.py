@@ -122,3 +122,19 @@ def test_links_that_are_slow_to_open_keep_no_other_request_from_its_turn(tmp_pat
     monkeypatch.setattr("random.shuffle", lambda _: None)
     monkeypatch.setattr(shuffle, "BUSY_SECONDS", 600)
     asyncio.run(main())
+
+
+def test_the_reported_rate_is_of_prompt_requests_while_any_was_under_way():
+    reports, now = [], 0.0
+    watch = senders.Senders(reports.append, lambda: now)
+    watch.begin("late", "slow:1")
+    for pair in range(senders.TIMED_TOGETHER // 2):
+        now = float(pair)
+        for each in "ab":
+            watch.begin(each, "quick:1")
+        now += 0.25
+        for each in "ab":
+            watch.end(each, True, 100)
+    watch.end("late", True, 10**9)
+    watch.tick()
+    assert [(each.senders, each.rate) for each in reports] == [(["slow:1"], 800)]

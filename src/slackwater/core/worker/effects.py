@@ -171,8 +171,11 @@ class Gather(Struct, gc=False):
 class Redirect(Struct, gc=False):
     """The Gathers that were given this very list go on with another, or fail if that is empty."""
 
-    former: Holders
+    former: Holders | Copy  # or the one Gather of this copy
     holders: Holders
+
+    def covers(self, copy: Copy, holders: Holders) -> bool:
+        return self.former is holders or self.former is copy
 
 
 class Send(Struct, gc=False):

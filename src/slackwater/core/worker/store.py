@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Iterator
 
-from slackwater.core.worker.effects import GATHER_WINDOW, Busy, Copy, Fetch, Fill, Read
+from slackwater.core.worker.effects import GATHER_WINDOW, Busy, Copy, Fetch, Fill, Read, Redirect
 from slackwater.core.worker.extents import MOST_PACKED
 from slackwater.core.worker.spilling import LEAST_COMING, Spilling
 from slackwater.protocol import workers as link
@@ -80,6 +80,8 @@ class Store(Spilling):
             return
         del self.uses[key]
         if (copy := self.copies.get(key)) is not None:
+            if copy.assembled and copy.busy is Busy.FETCHING:  # only a task has any use for it
+                self.effects.append(Redirect(copy, []))
             self.rest(copy)
 
     def unpin(self, copy: Copy, used: bool = True) -> None:

@@ -299,7 +299,7 @@ class Peers:
                 async with turns, contextlib.AsyncExitStack() as stack:
                     if address and self._routes.detours.has(address):
                         raise ConnectionError("its machine can't be reached")
-                    stack.enter_context(self._routes.waiting(address, target))
+                    wait = stack.enter_context(self._routes.waiting(address, target))
                     channel = await stack.enter_async_context(
                         self._pool.channel(target, fresh=fresh)
                     )
@@ -307,6 +307,7 @@ class Peers:
                     batch = batch or _next_batch(queue, len(links))
                     # One that has grown meanwhile waits for the other kind of turn.
                     if batch and (turns is self._turns or _is_tiny(batch)):
+                        wait.size = sum(copy.size for copy in batch)
                         await self._fetch_some(channel, address, batch)
             except OSError as error:
                 if address and isinstance(error, Unreached):

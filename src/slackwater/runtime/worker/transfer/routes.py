@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 from collections.abc import Callable, Iterator
+from dataclasses import dataclass
 
 from slackwater.net.addresses import machine_of
 from slackwater.protocol.post import GetByPost
@@ -12,6 +13,11 @@ from slackwater.protocol.workers import Awaited
 from slackwater.runtime.worker.transfer.detours import Detours
 from slackwater.runtime.worker.transfer.post import PostBox
 from slackwater.runtime.worker.transfer.senders import Senders
+
+
+@dataclass(slots=True, eq=False)
+class Wait:
+    size: int = 0  # that it has brought
 
 
 class Routes:
@@ -35,13 +41,13 @@ class Routes:
             self.senders.relayed(holder)
 
     @contextlib.contextmanager
-    def waiting(self, holder: str, target: str) -> Iterator[None]:
+    def waiting(self, holder: str, target: str) -> Iterator[Wait]:
         """For a holder's link or bytes, which are asked of `target`: itself or the scheduler."""
-        wait = object()
+        wait = Wait()
         if self.is_far(holder):
             self.senders.begin(wait, holder)
         try:
-            yield
-            self.senders.end(wait, arrived=target == holder)
+            yield wait
+            self.senders.end(wait, target == holder, wait.size)
         finally:
             self.senders.end(wait, arrived=False)

@@ -164,7 +164,7 @@ class Gathering:
     def redirect(self, order: Redirect) -> None:
         """Calls off only the requests for blocks that are now to be read elsewhere."""
         listed = {address: set(held) for address, held in order.holders}
-        for progress in (each for each in self._under_way if each.holders is order.former):
+        for progress in (e for e in self._under_way if order.covers(e.copy, e.holders)):
             progress.holders = order.holders
             for request, (address, wanted) in progress.requests.items():
                 if not listed.get(address, set()).issuperset(wanted):
@@ -322,8 +322,10 @@ class Gathering:
             if channel.closed:  # as idle, by a holder that has many readers
                 with self._routes.waiting(holder, target):
                     channel = await stack.enter_async_context(self._pool.channel(target))
-            with self._routes.waiting(holder, target):
-                return await self._read(request, channel, target == holder)
+            with self._routes.waiting(holder, target) as wait:
+                is_intact = await self._read(request, channel, target == holder)
+                wait.size = request.region[1] if is_intact and request.region else 0
+                return is_intact
 
     @contextlib.asynccontextmanager
     async def _turn(self, channel: Channel, size: int) -> AsyncIterator[None]:
