@@ -57,7 +57,7 @@ def test_an_edition_has_what_a_pickle_names_and_all_that_that_imports(project, t
 
     values = project.rate, [project.Rate()], lambda: (os.sep, project.rate), with_statement
     value = dict(zip(["function", "object", "module", "statement"], values, strict=True))[how]
-    sources = read_edition(edition_of(value).packed)
+    sources = read_edition(edition_of(value).packed).files
     assert {os.path.relpath(e.path, tmp_path): e.text.decode() for e in sources} == PROJECT
 
 
@@ -69,7 +69,7 @@ def test_an_edition_is_read_again_only_after_an_edit(project, tmp_path):
     first = edition_of(project.rate)
     assert first.renewed(b"").packed == first.packed
     (tmp_path / "old_rates_b.py").write_text("RATE = 2")
-    assert b"RATE = 2" in [each.text for each in read_edition(first.renewed(b"").packed)]
+    assert b"RATE = 2" in [each.text for each in read_edition(first.renewed(b"").packed).files]
 
 
 def test_a_later_batch_of_a_graph_brings_its_own_modules(desk):  # noqa: F811
@@ -145,3 +145,39 @@ def test_a_tasks_own_tasks_run_the_module_that_it_has_written(desk):  # noqa: F8
 
     path = desk.module("RATE = 1").__file__
     assert desk.client.submit(generate).result() == 22
+
+
+STATEFUL = "base = 0\ndef load(*_): global base; base = 100\ndef rate(_): return base + {}"
+
+
+def test_restart_renews_set_ups_module_for_its_own_client_until_that_sets_it_up(desk):  # noqa: F811
+    client, module = desk.client, desk.module(STATEFUL.format(1))
+    client.run(module.load)
+    desk.module(STATEFUL.format(22))
+    with desk.fleet.client() as other:
+        assert client.submit(module.rate, 0).result() == 101
+        client.restart()
+        assert client.submit(module.rate, 1).result() == 22
+        assert other.submit(module.rate, 2).result() == 101
+    client.run(module.load)
+    assert client.submit(module.rate, 3).result() == 122
+    desk.module(STATEFUL.format(333))
+    assert client.submit(module.rate, 4).result() == 122
+
+
+def test_restart_leaves_a_module_of_set_ups_that_has_not_been_edited(desk):  # noqa: F811
+    desk.client.run((module := desk.module(STATEFUL.format(1))).load)
+    desk.client.restart()
+    assert desk.client.submit(module.rate, 0).result() == 101
+
+
+@pytest.mark.parametrize("why", ["a plugin or a preload may have kept", "can't be run again"])
+def test_a_task_is_told_if_restart_cannot_renew_a_module(desk, why):  # noqa: F811
+    module = desk.module(STATEFUL.format(1))
+    if "plugin" in why:
+        desk.client.register_worker_callbacks(module.load)
+    desk.client.run(module.load)
+    desk.module("1 / 0")
+    desk.client.restart()
+    for number in range(2):
+        assert why in str(desk.client.submit(module.rate, number).exception())

@@ -106,7 +106,6 @@ def test_submitting_raises_after_a_reload_of_a_module_that_was_zipped_before_its
         client.submit(edit(20, folder).rate)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/set-ups-module-keeps-its-old-version.md")
 def test_restart_gives_the_new_version_of_a_module_that_set_up_imported(connect, edit):
     client = connect()
     client.run(edit(1).rate)

@@ -14,7 +14,7 @@ from dask.core import flatten
 from dask.delayed import delayed
 from dask.utils import is_namedtuple_instance
 
-from slackwater.client import defaults, libraries, work
+from slackwater.client import defaults, editions, libraries, work
 from slackwater.client.arguments import (
     Resources,
     Timeout,
@@ -79,6 +79,7 @@ class Client(
         session = self.session
         session.holds.cancel_all(CancelledError("the client was restarted"))
         session.commit(Reset(UNNUMBERED))
+        editions.note_restart(session)
         self._upload_again()
 
     def gather(self, futures: Any, errors: str = "raise", **unsupported: Any) -> Any:

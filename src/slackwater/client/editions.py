@@ -9,6 +9,7 @@ from __future__ import annotations
 import dis
 import os
 import re
+import secrets
 import sys
 import time
 from collections.abc import Iterable, Iterator, Mapping, Set
@@ -18,13 +19,15 @@ from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from importlib.util import resolve_name
 from types import CodeType, MappingProxyType
 from typing import NamedTuple
+from weakref import WeakKeyDictionary
 
 from msgspec.msgpack import encode
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
+from slackwater.client.session.state import Session
 from slackwater.config.limits import KIB
-from slackwater.protocol.kits import Source, packed_edition, read_edition, read_kit
+from slackwater.protocol.kits import Source, Sources, packed_edition, read_edition, read_kit
 from slackwater.system import module_copies
 from slackwater.system.disks import disk_of
 from slackwater.system.module_copies import is_own, is_tasks_work, read
@@ -55,6 +58,7 @@ class Edition(NamedTuple):
     names: frozenset[str] = frozenset()  # that have been looked up
     files: Mapping[str, _File] = MappingProxyType({})
     inherited: bytes = b""  # from the job of the task that submits
+    restart: int = 0
     packed: bytes = b""
 
     def renewed(self, kit: bytes) -> Edition:
@@ -62,8 +66,15 @@ class Edition(NamedTuple):
         inherited = _edition_in(kit) if kit else b""
         if inherited == self.inherited and all(map(self._is_current, self.files)):
             return self
-        files = {each.path: _file_at(each.path, each) for each in read_edition(inherited)}
-        return Edition(frozenset(), files, inherited, _packed(files)).with_all(self.names)
+        parents = read_edition(inherited)
+        files = {each.path: _file_at(each.path, each) for each in parents.files}
+        restart = parents.restart if inherited != self.inherited else self.restart
+        fresh = Edition(frozenset(), files, inherited, restart, _packed(files, restart))
+        return fresh.with_all(self.names)
+
+    def restarted(self) -> Edition:
+        restart = secrets.randbits(62) + 1
+        return self._replace(restart=restart, packed=_packed(self.files, restart))
 
     def with_all(self, named: Set[str | CodeType]) -> Edition:
         """Takes modules' names, and code that may import some."""
@@ -79,8 +90,8 @@ class Edition(NamedTuple):
                     files[path] = file = files.get(path) or _file_at(path, None)
                     stack += (more := _imported_in(file.source.text or b"", package) - met)
                     met |= more
-        packed = self.packed if len(files) == len(self.files) else _packed(files)
-        return Edition(self.names | new, files, self.inherited, packed)
+        packed = self.packed if len(files) == len(self.files) else _packed(files, self.restart)
+        return self._replace(names=self.names | new, files=files, packed=packed)
 
     def added_to(self, kit: bytes) -> bytes:
         return _with_edition(kit, self.packed) if self.packed else kit
@@ -92,6 +103,13 @@ class Edition(NamedTuple):
         if file.unsettled is None:
             return True
         return _is_recent(file.stamp) and read(path) == file.unsettled
+
+
+latest = WeakKeyDictionary[Session, Edition]()
+
+
+def note_restart(session: Session) -> None:
+    latest[session] = latest.get(session, Edition()).restarted()
 
 
 def _file_at(path: str, inherited: Source | None) -> _File:
@@ -115,13 +133,13 @@ def _is_recent(stamp: _Stamp) -> bool:
     return stamp is not None and abs(time.time() - stamp[0] / 1e9) < SETTLING_SECONDS
 
 
-def _packed(files: dict[str, _File]) -> bytes:
+def _packed(files: Mapping[str, _File], restart: int) -> bytes:
     sources, room = [], MOST_TEXT
     for source, _, _ in sorted(files.values(), key=lambda each: each.stamp or (), reverse=True):
         fits = (size := len(source.text or b"")) <= room
         room -= size * fits
         sources.append(source if fits else replace(source, text=None))
-    return packed_edition(sorted(sources, key=lambda each: each.path))
+    return packed_edition(Sources(sorted(sources, key=lambda each: each.path), restart))
 
 
 @lru_cache(maxsize=8)

@@ -42,10 +42,15 @@ class Source(Record):
     text: bytes | None  # if there was room for it
 
 
+class Sources(Record):
+    files: list[Source] = []
+    restart: int = 0  # tells the client's latest `restart` from any other
+
+
 class Kit(Record):
     variables: dict[str, str] = {}
     packages: list[Package] = []  # in the order of the import path
-    edition: bytes = b""  # its sources, which only clients and task processes unpack
+    edition: bytes = b""  # its `Sources`, which only clients and task processes unpack
 
     @property
     def keys(self) -> list[int]:
@@ -57,19 +62,19 @@ class Kit(Record):
         return unquote(self.variables.get(SCRIPT_VARIABLE, ""), errors="surrogateescape")
 
 
-_KIT, _EDITION = Decoder(Kit), Decoder(list[Source])
+_KIT, _EDITION = Decoder(Kit), Decoder(Sources)
 
 
 def read_kit(content: bytes) -> Kit:
     return _KIT.decode(content) if content else Kit()
 
 
-def packed_edition(sources: list[Source]) -> bytes:
-    return zlib.compress(encode(sources)) if sources else b""
+def packed_edition(sources: Sources) -> bytes:
+    return zlib.compress(encode(sources)) if sources.files else b""
 
 
-def read_edition(packed: bytes) -> list[Source]:
-    return _EDITION.decode(zlib.decompress(packed)) if packed else []
+def read_edition(packed: bytes) -> Sources:
+    return _EDITION.decode(zlib.decompress(packed)) if packed else Sources()
 
 
 class Seek(Message):

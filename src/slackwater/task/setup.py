@@ -158,6 +158,8 @@ class SetUp:
         context = self.context
         is_retry = bool(errors)
         obstacle = context.refusal or self._clash or self.code.obstacle()
+        is_set_up, has_plugins = not self.plugins.serves_tasks, bool(context.plugins)
+        obstacle = obstacle or self.code.on_disk.follow_restart(is_set_up, has_plugins)
         obstacle = obstacle or self.plugins.require(context)
         if is_retry:
             self._report()

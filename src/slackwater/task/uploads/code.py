@@ -44,7 +44,8 @@ class Code:
     def __init__(self, folder: str) -> None:
         self._folder = os.path.abspath(folder)
         self._files: tuple[str, ...] = ()
-        self._of_last_task: tuple[str, ...] = ()
+        self._of_last_task: tuple[str, ...] = ()  # its files
+        self._edition = b""  # in their kit
         self._sources: dict[str, str] = {}  # the file that each top-level module comes from
         self._in_use: list[str] = []  # the files, without those whose one module is hidden
         self._roots: set[str] = set()  # those that have modules inside: archives and plain folders
@@ -164,8 +165,8 @@ class Code:
     def begin_task(self, order: Execute, former: Context) -> bool:
         """False if this process has a module in another version than the task's."""
         if (files := (order.context or former).code) is not self._of_last_task:
-            self._of_last_task = files
-            self.on_disk.use(self.kit_of(files)[0].edition)
+            self._of_last_task, self._edition = files, self.kit_of(files)[0].edition
+        self.on_disk.use(self._edition)
         return self.on_disk.begin_task(order.submitted)
 
     def _are_copies(self, one: str | None, other: str | None) -> bool:

@@ -7,6 +7,7 @@ any other, the worker's copy that was current then is taken. A task that can't h
 
 from __future__ import annotations
 
+import importlib
 import os
 import sys
 import time
@@ -15,11 +16,13 @@ from contextlib import suppress
 from importlib.machinery import ExtensionFileLoader, SourceFileLoader
 from importlib.util import cache_from_source
 from math import inf
+from types import ModuleType
 from typing import Any, NamedTuple
 from zipimport import zipimporter
 
 from xxhash import xxh3_64_intdigest
 
+from slackwater import program
 from slackwater.protocol.kits import Source, read_edition
 from slackwater.system import module_copies, writes
 from slackwater.system.module_copies import (
@@ -45,6 +48,10 @@ _CHANGED = (
     "{} has changed since this task was submitted, and this worker has no copy of it from then. "
     "Submit the job again. To edit a module while its job waits, upload it"
 )
+_IN_USE = (
+    "{} has been edited since set-up imported it, and a plugin or a preload may have kept "
+    "something in it. Upload it, or restart the workers"
+)
 
 
 class _Loaded(NamedTuple):
@@ -61,6 +68,10 @@ class OnDisk:
         module_copies.uploads = os.path.abspath(folder), os.path.realpath(folder)
         self._copies = Copies(os.path.abspath(folder))
         self._edition, self._sources = b"", dict[str, Source]()  # by either of their paths
+        self._restart = 0  # the task's client's latest
+        self._set_up_after: set[int] = set()  # the restarts that a call of `run` has followed
+        self._reloaded_for = 0  # the restart, in a process that has lost some set-up by that
+        self._is_reloading = self._may_be_outdated = False
         self._roots: dict[str, int] = {}  # of its own modules, each with its time at the last look
         self._loaded: dict[str, dict[str, _Loaded]] = {}  # by top-level name, and then by path
         self._own: dict[str, _Loaded] = {}  # those that it has not inherited
@@ -77,7 +88,7 @@ class OnDisk:
     def use(self, edition: bytes) -> None:
         """That of the next task."""
         if edition != self._edition:
-            sources = read_edition(edition)
+            sources, self._restart = (sent := read_edition(edition)).files, sent.restart
             self._sources = {e.real_path: e for e in sources} | {e.path: e for e in sources}
             self._edition, self._until = edition, -inf
 
@@ -87,7 +98,10 @@ class OnDisk:
         roots = self._roots and {each: _time_of(each) for each in self._roots}
         if self._since <= submitted <= self._until and roots == self._roots:
             return True
+        if self._reloaded_for not in (0, self._restart):
+            return False
         self._roots, self._since, self._until = roots, -inf, time.monotonic()
+        self._may_be_outdated = self._restart != 0 and self._restart not in self._set_up_after
         current, now = [], time.time_ns()
         for path, loaded in self._own.items():
             if (status := status_of(path)) is None:
@@ -113,6 +127,44 @@ class OnDisk:
         self._copies.note_current(tuple(current), now)
         return True
 
+    def follow_restart(self, is_set_up: bool, has_plugins: bool) -> str:
+        """After `restart`, set-up's modules all run again if any has been edited, as on Dask.
+
+        That is only for this client, until it calls `run`. Says why it can't be done.
+        """
+        if not self._may_be_outdated:
+            return ""
+        before = {top: dict(each) for top, each in self._loaded.items()}
+        loaded = {path: it for each in before.values() for path, it in each.items()}
+        modules = {
+            os.path.abspath(at): e for e in list(sys.modules.values()) if (at := _file_of(e))
+        }
+        modules = {at: e for at, e in modules.items() if at in loaded and at.endswith(".py")}
+        self._is_reloading = True
+        try:
+            edited = next((at for at in modules if self._is_outdated(at, loaded[at])), "")
+            if edited and has_plugins:
+                return _IN_USE.format(edited)
+            if edited and not is_set_up:
+                self._reloaded_for = self._restart
+            for module in modules.values() if edited else ():  # each after those that it imports
+                program.forget_functions()
+                importlib.reload(module)
+        except (Exception, SystemExit) as error:
+            self._loaded = before
+            return f"a module that set-up had imported can't be run again: {error!r}"
+        finally:
+            self._is_reloading = False
+        self._may_be_outdated = False
+        self._set_up_after.update([self._restart] * is_set_up)
+        return ""
+
+    def _is_outdated(self, path: str, loaded: _Loaded) -> bool:
+        if (status := status_of(path)) is None:
+            return False
+        wanted = self._version_for_task(path, status, last_change(path, status), read(path))
+        return xxh3_64_intdigest(wanted) != loaded.digest
+
     def end_task(self, is_set_up: bool) -> None:
         """What `run` writes is an edit like any other."""
         if writes.page and writes.page.changed.size and not is_set_up:
@@ -120,6 +172,8 @@ class OnDisk:
                 if place.endswith(".py") or os.path.isdir(place):  # which it has moved there
                     self._mark(place)
         self._submitted = inf
+        if is_set_up:  # plugins come next, with no edition
+            self.use(b"")
 
     def _mark(self, place: str) -> None:
         """One whose time the task has set or kept, as a copy's, only if it may be imported.
@@ -154,7 +208,7 @@ class OnDisk:
         get_code, create = SourceFileLoader.get_code, ExtensionFileLoader.create_module
 
         def get_its_version(loader: Any, name: str) -> Any:
-            if (source := self._note(loader, may_be_earlier=_is_import(loader))) is None:
+            if (source := self._note(loader, self._is_reloading or _is_import(loader))) is None:
                 return get_code(loader, name)
             module_copies.running[os.path.abspath(loader.path)] = source
             code = get_code(loader, name) if read(loader.path) == source else None
@@ -279,6 +333,11 @@ def _root_of(path: str) -> str:
 
 def _time_of(folder: str) -> int:
     return status.st_mtime_ns if (status := status_of(folder)) else 0
+
+
+def _file_of(module: object) -> str:
+    """Loads no lazy one."""
+    return str(vars(module).get("__file__") or "") if type(module) is ModuleType else ""
 
 
 def _is_import(loader: Any) -> bool:
