@@ -466,7 +466,6 @@ def test_a_colleagues_new_archive_counts(connect, tmp_path):
         assert cached(client, rate_of, "team_prices")[0] == rate
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/cache-misses-the-workers-own-packages.md")
 def test_a_package_that_only_workers_have_counts(connect, tmp_path):
     (packages := tmp_path / "site-packages").mkdir()
 

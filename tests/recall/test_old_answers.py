@@ -235,7 +235,6 @@ def test_an_answer_is_not_kept_under_a_call_of_run_that_another_followed(desk):
         assert desk.cached(rate).result() == 1
 
 
-@bug("cache-keeps-an-object-that-came-and-went")
 def test_an_answer_is_not_kept_under_a_folder_that_lacks_an_object_that_it_found(desk):
     def count(system, folder):
         return len(system.ls(folder, refresh=True))

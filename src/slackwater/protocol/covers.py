@@ -26,6 +26,13 @@ class Sort(IntEnum):
     OBJECTS = 4  # all that are below it
 
 
+class Listing(Struct, array_like=True):
+    """What was below a folder of objects. A large one leaves its older objects out."""
+
+    urls: set[int]  # the `url_digest` of each object and folder
+    until: float  # the second in which the latest of those left out was written, at its store
+
+
 class Cover(Struct, array_like=True):
     entries: set[int] = set()
     trees: dict[int, int] = {}  # by a folder's FILE entry: when anything in it last changed
@@ -33,11 +40,14 @@ class Cover(Struct, array_like=True):
     functions: int = 0  # a digest of those that it calls
     submission: int = 0
     plugins: set[str] = set()  # the digests of their files
+    packages: list[int] = []  # as in `Surroundings`
+    listings: dict[int, Listing] = {}  # by a folder's OBJECTS entry
 
     def add(self, other: Cover) -> None:
         self.entries |= other.entries
         self.trees |= other.trees
         self.modules |= other.modules
+        self.listings |= other.listings
 
     def __len__(self) -> int:
         return len(self.entries) + len(self.trees)
@@ -49,6 +59,10 @@ class Cover(Struct, array_like=True):
 
 def entry(sort: Sort, place: str, version: int = 0) -> int:
     return xxh3_64_intdigest(f"{sort:d} {version} {place}".encode(errors="surrogatepass"))
+
+
+def url_digest(url: str) -> int:
+    return entry(Sort.OBJECT, url) >> 32
 
 
 def cover_in(payload: bytes) -> Cover:

@@ -81,7 +81,7 @@ class Probe(Message):
     """Asks a worker what its tasks are doing, or have done. No task process need be free."""
 
     number: int
-    what: Literal["stacks", "profile", "logs"]
+    what: Literal["stacks", "profile", "logs", "packages"]
     most_bytes: int  # in the answer
     groups: list[int] | None = None  # a profile's; all by default
     seconds_ago: tuple[float, float] | None = None  # when it starts and stops
@@ -93,6 +93,7 @@ class Probed(Message):
     stacks   0, the task's key, and the text of its process's STACKS_FILE
     profile  seconds, the task group, and a stack as in Sampled
     logs     the time, the level, and the line
+    packages 0, the digest of those that are installed, and no text
     """
 
     number: int

@@ -131,6 +131,7 @@ class Surroundings(Struct):
     common: str  # a digest of the environment, the plugins, and the uploads in their order
     of_plugins: list[str]  # the strings in them that may name files or modules
     plugins: list[str]  # the digests of their files
+    packages: list[int] = []  # the digest of each set of them that workers have installed
 
 
 class Found(Struct):

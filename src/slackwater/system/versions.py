@@ -3,7 +3,8 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Iterator, Mapping
+import sys
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 
 from xxhash import xxh3_64_intdigest
@@ -13,6 +14,8 @@ _LIBRARIES = (
     os.path.dirname(os.__file__) + os.sep,
     os.path.dirname(os.path.dirname(__file__)) + os.sep,
 )
+
+Packages = dict[str, int]  # by the folder that describes each, when its list of files was written
 
 
 def digest_of(*parts: object) -> int:
@@ -44,6 +47,21 @@ def is_installed(path: str) -> bool:
     """Whether it belongs to Python, to Slackwater, or to a package that was installed."""
     is_package = "site-packages" in path or "dist-packages" in path
     return is_package or (path + os.sep).startswith(_LIBRARIES)
+
+
+def package_folders() -> list[str]:
+    return [each for each in map(os.path.abspath, sys.path) if is_installed(each)]
+
+
+def packages_in(folders: Iterable[str]) -> Packages:
+    found = {}
+    for folder in filter(os.path.isdir, folders):
+        with suppress(OSError):
+            for name in os.listdir(folder):
+                if name.endswith((".dist-info", ".egg-info")):
+                    status = status_of(f"{folder}/{name}/RECORD")
+                    found[f"{folder}/{name}"] = status.st_ctime_ns if status else 0
+    return found
 
 
 def code_paths(place: str) -> list[str]:

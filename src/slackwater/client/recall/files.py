@@ -22,7 +22,7 @@ from typing import Any, NamedTuple
 from fsspec import available_protocols
 
 from slackwater.client.recall.values import Seen
-from slackwater.protocol.covers import Cover, Sort, entry
+from slackwater.protocol.covers import Cover, Listing, Sort, entry, url_digest
 from slackwater.protocol.recall import strings_in
 from slackwater.serialization import serialize
 from slackwater.system.remote_names import is_remote, protocols_of, url_of
@@ -30,6 +30,7 @@ from slackwater.system.versions import digest_of, folders_above, status_of, vers
 from slackwater.system.writes import LOG_SUFFIXES
 
 MOST_IN_FOLDER = 100_000  # of one that is an argument
+MOST_LISTED = 256  # of its objects, in each task's cover
 MOST_SKEW_SECONDS = 900  # between a client's clock and S3's, which refuses any more
 TICK, COARSE_TICK = 0.01, 2.0  # seconds in which a file may change again with no new time
 _VERSIONS = ("ETag", "etag", "generation", "mtime", "LastModified", "last_modified", "updated")
@@ -158,7 +159,11 @@ class Files:
         if len(files := sorted(self._listing(system, root, is_deep=True).items())) >= most:
             raise Unknown
         digest = digest_of([(path, _versions_in(info)) for path, info in files])
-        return Stamp(digest, Cover({entry(Sort.OBJECTS, url_of(system, root))}))
+        cover = Cover({whole := entry(Sort.OBJECTS, url := url_of(system, root))})
+        if url.startswith("s3://"):
+            key = self._described(system)[1], url
+            cover.listings[whole] = self._once(key, _listed, system, url, files)
+        return Stamp(digest, cover)
 
     def _listing(self, system: Any, folder: str, is_deep: bool) -> dict[str, Any]:
         def listing() -> dict[str, Any]:
@@ -186,6 +191,18 @@ def _object(system: Any, path: str, info: dict[str, Any] | None) -> Stamp:
     url, tag = url_of(system, path), info and info.get("ETag")
     tags = [entry(Sort.OBJECT, url, digest_of(tag))] if tag or info is None else []
     return Stamp(digest, Cover({entry(Sort.OBJECT, url), *tags}))
+
+
+def _listed(system: Any, root: str, files: list[tuple[str, dict[str, Any]]]) -> Listing:
+    """An object that comes later is as new as the newest, so it is never taken for an older one."""
+    dated = ((info.get("LastModified"), url_of(system, path)) for path, info in files)
+    times = {url: at.timestamp() // 1 if isinstance(at, datetime) else inf for at, url in dated}
+    latest = sorted(times.values(), reverse=True)
+    until = next((each for each in latest[MOST_LISTED:] if each < latest[0]), 0.0)
+    above = ({url[:at] for at in range(len(root), len(url)) if url[at] == "/"} for url in times)
+    folders = sorted(set[str]().union(*above), key=lambda url: (url.count("/"), url))
+    urls = root, *folders[:MOST_LISTED], *(url for url, at in times.items() if at > until)
+    return Listing(set(map(url_digest, urls)), until)
 
 
 def _versions_in(info: dict[str, Any]) -> list[str]:

@@ -11,36 +11,20 @@ from itertools import islice
 
 from xxhash import xxh3_64_intdigest
 
+from slackwater.system.installed import packages_digest
 from slackwater.system.versions import (
     CODE,
     code_in,
     digest_of,
     is_installed,
     package_digest,
+    packages_in,
     status_of,
     version_of,
 )
 
 _WORD = re.compile(rb"[A-Za-z_]\w*")
 MOST_SEARCHED = 1_000  # names in a folder, for a sign that it has code
-
-_records: dict[str, tuple[int, int]] = {}  # each installed package's time and digest, by its file
-
-
-def _contents_of(package: str) -> int:
-    """One version may be installed again with other files. RECORD has a hash of each.
-
-    Scripts and bytecode name their environment's folder, and the package's notes its source.
-    """
-    with suppress(OSError):
-        changed = os.stat(path := os.path.join(package, "RECORD")).st_ctime_ns
-        if _records.get(path, (0, 0))[0] != changed:
-            with open(path, "rb") as file:
-                lines = [e for e in file if not (e.startswith(b"..") or b".dist-info/" in e)]
-            hashed = sorted(each.strip() for each in lines if b".pyc," not in each)
-            _records[path] = changed, xxh3_64_intdigest(b"".join(hashed))
-        return _records[path][1]
-    return 0
 
 
 def _has_code(place: str) -> bool:
@@ -68,7 +52,6 @@ class Modules:
         self._used: dict[str, dict[str, list[int]]] = {}
         self._digests: dict[str, int] = {}
         self._sources: dict[str, tuple[list[int], set[str]]] = {}
-        self._installed: list[str] = []  # the folders that describe packages
         self.here = set[str]()  # the current folder's names
         if looks:
             self._look()
@@ -76,19 +59,15 @@ class Modules:
 
     @property
     def packages(self) -> int:
-        found = {(os.path.basename(each), _contents_of(each)) for each in self._installed}
-        return digest_of(sys.version_info[:2], sorted(found))
+        return packages_digest(packages_in(map(os.path.abspath, sys.path)))
 
     def _look(self) -> None:
         with suppress(OSError):
             self.here.update(os.listdir())
         for folder in map(os.path.abspath, sys.path):
             with suppress(OSError):
-                has_own = not is_installed(folder)
-                for name in os.listdir(folder):
-                    if name.endswith((".dist-info", ".egg-info")):
-                        self._installed.append(os.path.join(folder, name))
-                    elif has_own and _has_code(place := os.path.join(folder, name)):
+                for name in () if is_installed(folder) else os.listdir(folder):
+                    if _has_code(place := os.path.join(folder, name)):
                         self._add(name.partition(".")[0], place)
         for name, module in list(sys.modules.items()):
             if "." not in name and name not in ("__main__", "__mp_main__"):

@@ -78,6 +78,7 @@ class Namer:
         surroundings: int,
         set_up: Sequence[Seen] = (),
         plugins: Sequence[str] = (),
+        packages: Sequence[int] = (),
     ) -> None:
         """With `files`, names have their versions, and each payload is given its `Cover`."""
         self.names: dict[int, Name] = {}  # by the key of each result
@@ -86,6 +87,7 @@ class Namer:
         self._of_set_up = stamp_set_up(files, set_up) if files else Stamp(0, Cover())
         self._surroundings = digest_of(surroundings, [each.code for each in set_up])
         self._submission, self._plugins = secrets.randbits(63), set(plugins)
+        self._packages = list(packages)
         self._room = 0  # for the covers of the batch at hand
         self._pickles: dict[bytes, Seen] = {}
         self._by_digest: dict[bytes, Seen] = {}  # the literals
@@ -169,6 +171,7 @@ class Namer:
         if not (task.literal or task.sections):
             functions = digest_of([each.functions for each in parts if each.functions])
             whole = Cover(functions=functions, submission=self._submission, plugins=self._plugins)
+            whole.packages = self._packages
             whole.add(self._of_set_up.cover)
             whole.add(cover)
             if len(packed := whole.packed()) > self._room and len(whole) > MOST_PASSED_ON:

@@ -33,7 +33,8 @@ from slackwater.protocol.recall import FOUND, NAMED, OUTCOMES, Finding
 from slackwater.serialization import class_data
 from slackwater.serialization.class_news import Bulletin
 from slackwater.system.collector import collector_paused
-from slackwater.system.versions import digest_of
+from slackwater.system.installed import packages_digest
+from slackwater.system.versions import digest_of, package_folders, packages_in
 
 _FREED = Finding.FREED, Finding.FETCHED
 
@@ -45,8 +46,10 @@ def _namer_for_cache(session: Session, own: object) -> Namer:
     answer = session.ask("recall", {"step": steps.Survey()})
     found, modules = msgspec.convert(answer, steps.Surroundings), Modules()
     runs, set_up = set_up_of(session, found.of_plugins, modules)
-    surroundings = digest_of(found.common, modules.packages, own, runs)
-    return Namer(modules, Files(), surroundings, set_up, found.plugins)
+    # With no worker to ask, only an answer that this client's own packages give is right.
+    of_workers = found.packages or [packages_digest(packages_in(package_folders()))]
+    surroundings = digest_of(found.common, modules.packages, of_workers, own, runs)
+    return Namer(modules, Files(), surroundings, set_up, found.plugins, of_workers)
 
 
 class Submission:

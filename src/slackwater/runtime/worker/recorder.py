@@ -27,6 +27,8 @@ from slackwater.protocol.observing import (
 from slackwater.protocol.slots import Raised
 from slackwater.runtime.serving import Errands
 from slackwater.runtime.worker.sightings import Running
+from slackwater.system.installed import packages_digest
+from slackwater.system.versions import package_folders, packages_in
 
 LOG_BYTES = 128 * KIB
 LONGEST_LINE = 8 * KIB
@@ -88,6 +90,8 @@ class Recorder(logging.Handler):
                 entries = await self._stacks()
         elif probe.what == "profile":
             entries = sorted(self._profiled(probe), reverse=True)
+        elif probe.what == "packages":
+            entries = [(0.0, await asyncio.to_thread(_packages), "")]
         else:
             with self.lock or contextlib.nullcontext():
                 entries = list(reversed(self._log))
@@ -167,6 +171,10 @@ def _coarser(samples: array[float]) -> array[float]:
     for at in range(0, older, 4):
         merged.extend((samples[at], samples[at + 1] + samples[at + 3]))
     return merged + samples[older:]
+
+
+def _packages() -> int:
+    return packages_digest(packages_in(package_folders()))
 
 
 def _within(most_bytes: int, entries: Iterable[Entry]) -> Iterator[Entry]:

@@ -10,6 +10,7 @@ import os
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import cache, partial
+from math import inf
 from typing import NamedTuple
 
 from xxhash import xxh3_128_hexdigest
@@ -19,9 +20,10 @@ from slackwater.protocol.covers import Cover, Sort, cover_in, entry
 from slackwater.protocol.plugins import PLUGIN_SUFFIX
 from slackwater.protocol.slots import Execute
 from slackwater.system import sources
-from slackwater.system.versions import digest_of, folders_above, status_of, version_of
+from slackwater.system.versions import Packages, digest_of, folders_above, status_of, version_of
 from slackwater.task.coverage import files, looks, remote
 from slackwater.task.coverage.looks import Kind, Look
+from slackwater.task.coverage.packages import Installed
 from slackwater.task.setup import SetUp
 
 MOST_COMPARED = 256  # earlier looks, with each new cover. A new process costs less than more
@@ -36,10 +38,13 @@ class _Stray(NamedTuple):
 
 
 class Check:
-    def __init__(self, setup: SetUp, scratch: str) -> None:
+    def __init__(self, setup: SetUp, scratch: str, folders: list[str], packages: Packages) -> None:
+        """Those are the installed packages as this process, or its first ancestor, began."""
+        self._installed = Installed(folders, packages, setup.code.path_of(""))
         self._setup, self._modules = setup, setup.code.on_disk
-        self._places = files.Places(scratch)
+        self._places = files.Places(scratch, folders)
         self._stray: _Stray | None = None
+        self._was_born_old = False  # it has inherited a package that has been replaced
         self._earlier: dict[Look, int] = {}  # the other looks of its tasks, with their versions
         self._compared = Cover()  # the latest that has all of those
         self._latest_runs: dict[int, int] = {}  # by session, the key of its call of `run`
@@ -64,12 +69,17 @@ class Check:
             for look in (*made, *self._data_in(found)):
                 self._of_set_up.setdefault(owner, {})[look] = _version_of(look)
 
+    def note_first_task(self) -> None:
+        self._was_born_old = not self._installed.digest()
+
     def note_run(self, key: int) -> None:
         self._latest_runs[session_of(key)] = key
 
     def is_unfit_for(self, order: Execute) -> bool:
         """Not for a task like one that has strayed, which would only load the same again."""
         cover = cover_in(order.payload)
+        if not (self._installed.digest() or self._was_born_old):
+            return True
         if stray := self._stray:
             is_alike = (stray.functions, stray.session) == (cover.functions, session_of(order.key))
             return not is_alike or self._is_covered(stray.look, cover)
@@ -91,7 +101,8 @@ class Check:
         of_set_up = [self._of_set_up[each] for each in owners if each in self._of_set_up]
         made = [look for each in of_set_up for look in each if look.kind == Kind.MAKES]
         data = {look: _version_of(look) for look in self._data_in(made + found)}
-        if stray := next((e for e in data if not self._is_read_as_named(e, cover)), None):
+        unnamed = (each for each in data if not self._is_read_as_named(each, cover))
+        if stray := next(unnamed, None) or _newcomer(found, cover):
             self._stray = _Stray(stray, cover.functions, session)
             return _text_of(stray)
         if lacking := self._stray.look if self._stray else self._lacking(cover):
@@ -108,6 +119,10 @@ class Check:
         is_later = self._latest_runs.get(session, 0) > order.key
         if is_later or set(map(_digest_of_plugin, paths)) != cover.plugins:
             return "ran with other set-up than it was submitted with"
+        if not (installed := self._installed.digest()):
+            return "may have used a package that was replaced after its worker had imported it"
+        if installed not in cover.packages:
+            return "ran on a worker with other packages than its fingerprint has"
         outdated = self._outdated(cover)
         return outdated and f"may have used another version of {outdated}"
 
@@ -159,6 +174,14 @@ class Check:
             case Kind.IMPORTS:
                 return look.place in cover.modules
         return False
+
+
+def _newcomer(found: list[Look], cover: Cover) -> Look | None:
+    """An object that the latest task has found, though not made, and its client had not."""
+    made = {each.place for each in found if each.kind == Kind.MAKES_OBJECT}
+    times = dict.fromkeys((f"s3://{each}" for each in list(sources.objects)), inf) | looks.objects
+    new = (url for url in times if remote.has_come_since(url, times[url], cover))
+    return next((Look(Kind.OBJECT, url) for url in new if url not in made), None)
 
 
 def _version_of(look: Look) -> int:

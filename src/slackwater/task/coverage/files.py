@@ -30,8 +30,9 @@ _SEMAPHORES = "/dev/shm/sem.", "/dev/shm/psm_"
 
 
 class Places:
-    def __init__(self, scratch: str) -> None:
+    def __init__(self, scratch: str, packages: list[str]) -> None:
         """Files whose paths begin with `scratch` are the worker's own."""
+        self._packages = tuple(f"{e}/" for e in {*packages, *map(os.path.realpath, packages)})
         self._scratch = scratch, os.path.realpath(scratch)
         self._home = os.path.expanduser("~")
         roots = "/", "/usr", "/usr/local", sys.prefix, sys.base_prefix
@@ -53,7 +54,12 @@ class Places:
             return not os.path.realpath(path).startswith(os.path.realpath(worker.folder.path) + "/")
         if path.startswith(_SHARED_MEMORY):
             return path.startswith(_SEMAPHORES)
-        is_library = is_installed(path) or ".egg-info/" in path or bool(_OF_LIBRARIES.search(path))
+        is_anothers = "-packages/" in path and not path.startswith(self._packages)  # Python's
+        is_library = (
+            (is_installed(path) and not is_anothers)
+            or ".egg-info/" in path
+            or bool(_OF_LIBRARIES.search(path))
+        )
         return is_library or f"{path}/".startswith(self._left_out)
 
     def is_passed(self, path: str) -> bool:

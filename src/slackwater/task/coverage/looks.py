@@ -47,6 +47,9 @@ class Look(NamedTuple):
 
 is_on = False
 tags: dict[str, str | None] = {}  # by URL, each object's ETag meanwhile, or None if it was absent
+objects: dict[
+    str, float
+] = {}  # that were found on S3 meanwhile, each with its time if that is known
 _KINDS = frozenset(Kind)
 
 
@@ -69,6 +72,7 @@ def listed() -> Iterator[list[Look]]:
 
     batches = writes.batches
     tags.clear()
+    objects.clear()
     page.looks.size, page.is_looking, is_on = 0, 1, True
     SourceFileLoader.exec_module = execute_unless_installed  # type: ignore[assignment]
     try:

@@ -9,11 +9,13 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from functools import wraps
+from math import inf
 from typing import Any
 
-from slackwater.protocol.covers import Cover, Sort, entry
+from slackwater.protocol.covers import Cover, Sort, entry, url_digest
 from slackwater.system.imports import after_import
 from slackwater.system.remote_names import is_remote, protocols_of, url_of, web_url
+from slackwater.system.versions import digest_of
 from slackwater.task.coverage import looks
 from slackwater.task.coverage.looks import Kind
 from slackwater.task.plugins.claims import set_method
@@ -32,8 +34,20 @@ def is_covered(url: str, cover: Cover) -> bool:
 
 def is_below(url: str, cover: Cover) -> bool:
     """Whether it is in a folder that is covered whole."""
-    above = (url[:at] for at, each in enumerate(f"{url}/") if each == "/")
-    return not cover.entries.isdisjoint(entry(Sort.OBJECTS, each) for each in above)
+    return not cover.entries.isdisjoint(_folders_of(url))
+
+
+def has_come_since(url: str, written: float, cover: Cover) -> bool:
+    """For an object on S3 that a task has found. Once that is gone, its name would be the same."""
+    if entry(Sort.OBJECT, url, digest_of(None)) in cover.entries:
+        return True
+    listings = list(filter(None, map(cover.listings.get, _folders_of(url))))
+    digest = url_digest(url)
+    return bool(listings) and not any(digest in e.urls or written <= e.until for e in listings)
+
+
+def _folders_of(url: str) -> Iterator[int]:
+    return (entry(Sort.OBJECTS, url[:at]) for at, each in enumerate(f"{url}/") if each == "/")
 
 
 def install() -> None:
@@ -52,6 +66,11 @@ def _as_listed() -> Iterator[None]:
 
 def _note_on_s3(kind: Kind, path: str) -> None:
     looks.note(kind, f"s3://{path.strip('/')}")
+
+
+def _note_found(path: str, written: Any) -> None:
+    url, seconds = f"s3://{path.strip('/')}", written.timestamp() // 1 if written else inf
+    looks.objects[url] = max(seconds, looks.objects.get(url, 0.0))
 
 
 def _note_call(operation: str, request: Any) -> None:
@@ -81,6 +100,11 @@ def _calling(operation: str, request: Any) -> Iterator[dict[str, Any]]:
         raise
     if "ETag" in answer:
         looks.tags[url] = answer["ETag"]
+    if "LastModified" in answer:
+        _note_found(url.removeprefix("s3://"), answer["LastModified"])
+    for each in (*answer.get("Contents", ()), *answer.get("CommonPrefixes", ())):
+        key = each.get("Key") or each.get("Prefix")
+        _note_found(f"{request.get('Bucket')}/{key}", each.get("LastModified"))
 
 
 def _watch_boto(module: Any) -> None:
@@ -120,7 +144,11 @@ def _watch_arrow(module: Any) -> None:
         asked = paths_or_selector
         for each in asked if isinstance(asked, list | tuple) else [asked]:
             _note_on_s3(Kind.OBJECT, str(getattr(each, "base_dir", each)))
-        return find(system, asked)
+        found = find(system, asked)
+        for each in (found if isinstance(found, list) else [found]) if looks.is_on else ():
+            if each.type.name != "NotFound":
+                _note_found(each.path, each.mtime)
+        return found
 
     set_method(module.S3FileSystem, "get_file_info", note_and_find)
 
@@ -163,10 +191,13 @@ def _watch_calls(asyn: Any) -> None:
     asyn.sync = note_and_sync
 
 
-def _note_request(method: Any, url: str) -> None:
+def _note_request(method: Any, url: str) -> str:
+    """Returns the URL as it is listed, if it is."""
     is_read = str(method).upper() in ("GET", "HEAD") and not url.startswith(_CREDENTIALS)
-    if is_read and not _is_listed.get():
-        looks.note(Kind.OBJECT, web_url(url))
+    if not is_read or _is_listed.get():
+        return ""
+    looks.note(Kind.OBJECT, url := web_url(url))
+    return url
 
 
 def _watch_http(client: Any) -> None:
@@ -187,10 +218,14 @@ def _watch_aiohttp(client: Any) -> None:
     send = client.ClientSession._request
 
     @wraps(send)
-    def note_and_send(session: Any, method: Any, str_or_url: Any, *args: Any, **kwargs: Any) -> Any:
-        if looks.is_on:
-            _note_request(method, str(session._build_url(str_or_url)))
-        return send(session, method, str_or_url, *args, **kwargs)
+    async def note_and_send(
+        session: Any, method: Any, str_or_url: Any, *args: Any, **kwargs: Any
+    ) -> Any:
+        url = looks.is_on and _note_request(method, str(session._build_url(str_or_url)))
+        response = await send(session, method, str_or_url, *args, **kwargs)
+        if url and "ETag" in response.headers:
+            looks.tags[url] = response.headers["ETag"]
+        return response
 
     client.ClientSession._request = note_and_send
 

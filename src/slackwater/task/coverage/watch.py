@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 
 from slackwater.protocol.base import session_of
 from slackwater.protocol.slots import COVER_MARK, Execute, Raised, Result
+from slackwater.system.versions import package_folders, packages_in
 from slackwater.task.setup import SetUp
 
 if TYPE_CHECKING:
@@ -20,6 +21,8 @@ Outcome = Result | Raised | None
 class Watch:
     def __init__(self, setup: SetUp, scratch: str) -> None:
         self._setup, self._scratch = setup, scratch
+        self._folders = package_folders()
+        self._packages = packages_in(self._folders)
         self._has_served = False
         self._has_served_unwatched = False  # a task with no cover, whose looks are not listed
         self._has_new_forks = True  # its parent has served no task
@@ -29,7 +32,7 @@ class Watch:
     def _check(self) -> Check:
         from slackwater.task.coverage.check import Check
 
-        return Check(self._setup, self._scratch)
+        return Check(self._setup, self._scratch, self._folders, self._packages)
 
     def _setting_up(self, owner: str | int) -> AbstractContextManager[None]:
         return self._check.setting_up(owner)
@@ -48,10 +51,12 @@ class Watch:
             self._check.note_run(order.key)
             with self._setting_up(session_of(order.key)):
                 return execute()
-        self._has_served = True
+        is_first, self._has_served = not self._has_served, True
         if not order.payload.endswith(COVER_MARK):
             self._has_served_unwatched = True
             return execute()
+        if is_first:
+            self._check.note_first_task()
         with self._check.listed() as found:
             outcome = execute()
         uncovered = self._check.uncovered(order, found)

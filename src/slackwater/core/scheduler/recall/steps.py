@@ -5,7 +5,9 @@ from __future__ import annotations
 from array import array
 from dataclasses import dataclass, field
 from operator import itemgetter
+from typing import Any
 
+from msgspec.structs import replace
 from xxhash import xxh3_128_hexdigest
 
 from slackwater.core.replicas.orders import Order, OrderFailed
@@ -48,7 +50,9 @@ class Recall:
             raise OrderFailed("this run of the script has been given up")
         match step:
             case steps.Survey():
-                return self._surroundings(asker)
+                workers = self._engine.environments.workers_for(asker)
+                packages: Any = yield from self._engine.probes.packages(workers)
+                return replace(self._surroundings(asker), packages=packages)
             case steps.Earlier(_, run):
                 return (yield from self.heritage.past(script, run))
             case steps.Written(_, sent):

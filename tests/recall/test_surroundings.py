@@ -1,0 +1,130 @@
+"""The cache sees the workers' packages, and objects and pages that change back."""
+
+import threading
+from datetime import UTC, datetime
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from math import inf
+
+import fsspec
+import pytest
+
+from slackwater.client.recall.files import MOST_LISTED, _listed
+from slackwater.protocol.covers import Cover, Sort, entry
+from slackwater.task.coverage.remote import has_come_since
+from tests.libraries.s3 import S3
+
+from .test_old_answers import desk, idle  # noqa: F401
+
+
+@pytest.fixture
+def install(idle):  # noqa: F811
+    """Only for the worker."""
+    (site := idle.data / "site-packages").mkdir()
+    idle.fleet.environment["PYTHONPATH"] += f":{site}"
+
+    def install(rate):
+        for former in site.glob("*.dist-info/RECORD"):
+            former.unlink()
+            former.parent.rmdir()
+        (site / "their_rates.py").write_text(f"RATE = {rate}")
+        (record := site / f"their_rates-{rate}.dist-info" / "RECORD").parent.mkdir()
+        record.write_text("their_rates.py,,\n")
+
+    install(1)
+    idle.start()
+    return install
+
+
+def rate_of(number):
+    return lambda: (number, __import__("their_rates").RATE)[1]
+
+
+def test_a_package_that_is_installed_on_a_running_worker_counts(idle, install):  # noqa: F811
+    assert idle.cached(rate := rate_of(0)).result() == 1
+    assert idle.is_hit(rate)
+    install(22)
+    assert idle.cached(rate).result() == 22
+    assert idle.is_hit(rate)
+
+
+def test_an_answer_is_not_kept_under_packages_that_it_did_not_run_with(idle, install):  # noqa: F811
+    with idle.busy():
+        first = idle.cached(rate := rate_of(0))
+        install(22)
+    assert first.result() == 22
+    install(1)
+    assert idle.cached(rate).result() == 1
+
+
+def test_nothing_is_kept_from_a_package_that_set_up_imported_before(idle, install):  # noqa: F811
+    idle.client.run(rate := rate_of(0))
+    install(22)
+    assert idle.cached(rate).result() == 1
+    assert not idle.is_hit(rate)
+
+
+@pytest.mark.parametrize("name", ["hold", "holds/one"])
+@pytest.mark.parametrize("how", ["ls", "find", "exists"])
+def test_a_folder_is_kept_unless_an_object_came_while_its_job_waited(desk, s3, how, name):  # noqa: F811
+    def look(system, folder):
+        system.invalidate_cache()
+        return getattr(system, how)(f"{folder}/{name}" if how == "exists" else folder)
+
+    folder = f"bucket/{how}-{len(name)}"
+    s3.pipe({f"{folder}/day": b"1", f"{folder}/days/1": b"1"})
+    right = look(s3, folder)
+    with desk.busy():
+        desk.await_arrival(first := desk.cached(look, s3, folder))
+        s3.pipe(f"{folder}/{name}", b"1")
+    assert first.result() != right
+    s3.rm(f"{folder}/{name}")
+    assert desk.cached(look, s3, folder).result() == right
+    assert desk.is_hit(look, s3, folder)
+
+
+@pytest.fixture(scope="module")
+def s3():
+    with S3() as server:
+        yield pytest.importorskip("s3fs").S3FileSystem(**server.options)
+
+
+def test_a_large_folders_older_objects_are_known_by_their_times(s3):
+    times = {f"b/in/{at}": at // 3 + 1 for at in range(9 * MOST_LISTED)}
+    files = [
+        (path, {"LastModified": datetime.fromtimestamp(at, UTC)}) for path, at in times.items()
+    ]
+    listing = _listed(s3, "s3://b/in", files)
+    cover = Cover(listings={entry(Sort.OBJECTS, "s3://b/in"): listing})
+    assert len(listing.urls) <= MOST_LISTED + 1
+    assert not any(has_come_since(f"s3://{path}", at, cover) for path, at in times.items())
+    assert all(has_come_since("s3://b/in/new", at, cover) for at in (max(times.values()), inf))
+
+
+def test_an_answer_is_not_kept_under_a_page_that_it_did_not_get(desk):  # noqa: F811
+    class Page(BaseHTTPRequestHandler):
+        text = b"1"
+
+        def do_HEAD(self):
+            self.send_response(200)
+            self.send_header("ETag", f'"{Page.text.decode()}"')
+            self.send_header("Content-Length", "1")
+            self.end_headers()
+
+        def do_GET(self):
+            self.do_HEAD()
+            self.wfile.write(Page.text)
+
+    def get(system, url):
+        return system.cat_file(url)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Page) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        call = get, fsspec.filesystem("http"), f"http://127.0.0.1:{server.server_port}/rate"
+        with desk.busy():
+            desk.await_arrival(first := desk.cached(*call))
+            Page.text = b"2"
+        assert first.result() == b"2"
+        Page.text = b"1"
+        assert desk.cached(*call).result() == b"1"
+        assert desk.is_hit(*call)
+        server.shutdown()
