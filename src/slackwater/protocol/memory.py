@@ -55,7 +55,7 @@ class Allow(Message):
 class Recount(Message):
     """Takes back what the process does not use."""
 
-    keep: int | None = None  # if it holds more than this, its free heap goes too
+    keep: int | None = None  # free heap goes too, as far as it holds more than this
 
 
 class Window(Message):

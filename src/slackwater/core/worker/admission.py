@@ -13,7 +13,13 @@ from slackwater.config.limits import MIB, PAGE
 from slackwater.core.worker.effects import GATHER_WINDOW, Copy
 from slackwater.core.worker.grants import Grants
 from slackwater.core.worker.processes.process import Process, State
-from slackwater.core.worker.reclaiming import PATIENCE_SECONDS, When, reclaim, take_back
+from slackwater.core.worker.reclaiming import (
+    PATIENCE_SECONDS,
+    When,
+    reclaim,
+    spare_heaps,
+    take_back,
+)
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.restarts import Reason
 from slackwater.core.worker.slots import Slots
@@ -182,8 +188,9 @@ class Admission:
 
     def _make_way(self, short: int, slot: Process | None) -> None:
         """For a task that is not first in line, so only by means that cost others little."""
-        if not take_back(self._slots, short, slot):
-            self._store.evict(short)
+        store, slots = self._store, self._slots
+        if not (spare_heaps(store, slots, short) or take_back(slots, short, slot)):
+            store.evict(short)
 
     def _describe(self, task: Task, slot: Process) -> bool:
         """Makes room for the whole of a Run that came in outline, and asks for it."""

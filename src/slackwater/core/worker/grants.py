@@ -9,7 +9,13 @@ from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.paging import KEPT_BACK
 from slackwater.core.worker.processes.process import Process, State, pinned_bytes
 from slackwater.core.worker.processes.tree import FRESH_FORK
-from slackwater.core.worker.reclaiming import PATIENCE_SECONDS, When, reclaim, take_back
+from slackwater.core.worker.reclaiming import (
+    PATIENCE_SECONDS,
+    When,
+    reclaim,
+    spare_heaps,
+    take_back,
+)
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
@@ -344,7 +350,7 @@ class Grants:
     def _serve_output(self, slot: Process, task: Task, size: int) -> When:
         ledger, store = self._ledger, self._store
         short = whole_pages(size) - ledger.available
-        if short > 0 and self._board.clear():
+        if short > 0 and (self._board.clear() or spare_heaps(store, self._slots, short)):
             return When.NOW
         if short > 0 and size + slot.held < self._most_for(slot):
             if take_back(self._slots, short, slot):

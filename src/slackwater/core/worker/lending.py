@@ -93,6 +93,7 @@ class Lending:
         loans = 0 if is_short or not self._away else self._most_loans()
         for number, slot in enumerate(self._away):
             slot.has_lent = number < loans
+        slots.lent_at = self._store.now if loans > 0 else slots.lent_at
         self.most = max(self.most, min(loans, len(self._away)))
 
     def _reads_ahead(self, due: list[Process]) -> bool:
@@ -137,11 +138,13 @@ class Lending:
             return 0
         waited = self._in_all + sum(now - since for _, since in self._away.values())
         worth = max(int(waited / PROCESS_SECONDS), len(slots.all) - slots.count)
-        sizes = [max(each.held, each.expected) for each in slots.all if each.task]
+        busy = [each for each in slots.all if each.task]
+        least = sum(max(each.held, each.expected) for each in busy)
+        warm = sum(max(each.held + each.reused_heap(now), each.expected) for each in busy)
         usable, in_parents = self._store.ledger.usable, sum(each.held for each in slots.parents)
         fit, first = (
-            int((share * usable - in_parents) * len(sizes) // max(sum(sizes), 1)) - slots.count
-            for share in (MOST_IN_PROCESSES, MOST_FOR_ONE)
+            int((share * usable - in_parents) * len(busy) // max(size, 1)) - slots.count
+            for share, size in ((MOST_IN_PROCESSES, warm), (MOST_FOR_ONE, least))
         )
         fit = max(fit, min(first, 1)) if slots.count == 1 else fit
         return min(worth, fit, MOST_A_SLOT * slots.count, slots.count + MOST_BEYOND_SLOTS)

@@ -2,13 +2,14 @@
 
 It never ends a task. The means, in order:
 
-1. Take back what processes were granted and don't use, and the heap that they have freed.
+1. While tasks keep filling their processes' heaps, let go of results that are on disk already.
+2. Take back what processes were granted and don't use, and enough of the heap that they have freed.
    Replace idle ones that leak.
-2. Spill or drop results that no task here wants.
-3. Give up gathers that wait for lost blocks.
-4. Have idle processes give up their free heap and caches.
-5. Spill the inputs of queued tasks.
-6. End idle processes that have grown or are spare, and then holders that no task is using.
+3. Spill or drop results that no task here wants.
+4. Give up gathers that wait for lost blocks.
+5. Have idle processes give up their free heap and caches.
+6. Spill the inputs of queued tasks.
+7. End idle processes that have grown or are spare, and then holders that no task is using.
 """
 
 from __future__ import annotations
@@ -16,6 +17,7 @@ from __future__ import annotations
 from collections.abc import Iterable
 from enum import Enum
 
+from slackwater.config.limits import MIB
 from slackwater.core.worker.processes.process import Process, State
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
@@ -23,6 +25,7 @@ from slackwater.protocol.memory import LEAST_FREE_HEAP
 
 # Waiting this long for running tasks costs about as much as a new process's imports.
 PATIENCE_SECONDS = 0.5
+MORE_HEAP = 32 * MIB  # than is lacking is taken back, so that a growing task seldom waits for that
 RECOUNT_SECONDS = 0.1  # between looks at what a running task has freed, while another waits
 
 
@@ -45,6 +48,9 @@ def reclaim(
     ledger = store.ledger
     target = ledger.available + short
     working = [s for s in slots.everyone if s.task and s.waiting_since is None and s is not own]
+    if spare_heaps(store, slots, short):
+        return When.NOW
+    short = target - ledger.available
     if take_back(slots, short, own) or slots.stop_leaks(room=0):
         return When.SOON
     enough = store.evict(short)
@@ -70,13 +76,24 @@ def reclaim(
     return When.SOON if store.in_flight else When.NEVER
 
 
+def spare_heaps(store: Store, slots: Slots, short: int) -> bool:
+    """The first of the means. True if it has freed that much.
+
+    A result that is on disk is read back once, but a heap would be made anew for each task.
+    """
+    is_reused = any(each.reused_heap(store.now) >= LEAST_FREE_HEAP for each in slots.all)
+    return is_reused and store.drop_written(short)
+
+
 def take_back(slots: Slots, short: int, own: Process | None) -> bool:
-    """The first of the means alone. True while memory may still come from it."""
+    """The second of the means alone. True while memory may still come from it."""
     everyone, least = slots.everyone, min(short, slots.share // 8)
+    wanted = short + MORE_HEAP
     urgent = own is not None and own.task is not None
     idle = [slot for slot in everyone if slot.is_idle and slot is not own]
     if resting := [slot for slot in idle if slot.free_heap >= LEAST_FREE_HEAP]:
-        slots.recount(max(resting, key=lambda slot: slot.free_heap), keep=0)
+        fullest = max(resting, key=lambda slot: slot.free_heap)
+        slots.recount(fullest, keep=max(fullest.allowance - wanted, 0))
         return True
     for slot in everyone:
         if slot.task is None:
@@ -85,11 +102,11 @@ def take_back(slots: Slots, short: int, own: Process | None) -> bool:
         elif slot.waiting_since is not None:
             free_heap = slot.request.free_heap if slot.request else slot.free_heap
             if free_heap >= LEAST_FREE_HEAP:
-                slots.recount(slot, keep=0)
+                slots.recount(slot, keep=max(slot.allowance - wanted, 0))
         else:  # what it could do without: for now if that is urgent, or else for good
             needed = min(slot.held + slot.free_heap, slot.expected) if urgent else slot.expected
             if slot.allowance - needed >= least:
-                slots.recount(slot, slot.expected, RECOUNT_SECONDS)
+                slots.recount(slot, max(slot.expected, slot.allowance - wanted), RECOUNT_SECONDS)
     return any(slot.recounting for slot in everyone)
 
 

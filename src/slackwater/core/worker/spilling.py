@@ -105,6 +105,16 @@ class Spilling(Tier):
                 return False
         return True
 
+    def drop_written(self, size: int) -> bool:
+        """Frees this much at once, as far as the next results to leave are on disk already."""
+        target = self.ledger.available + size
+        while self.ledger.available < target:
+            victim = self.eviction.choose(self.now)
+            if victim is None or victim.disk < 0 or victim.hot:
+                return False
+            self.push_out(victim)
+        return True
+
     def write_ahead(self, group: int, share: float, size: int) -> None:
         """Schedules a share of a new result's bytes for writing, to stay in memory until needed.
 

@@ -218,7 +218,7 @@ class Gate:
         return Holding(page.limit, page.peak, min(page.free_heap, page.limit), self.had_effect)
 
     def trim(self, keep: int | None, then: Callable[[], None]) -> None:
-        """Has the root give back its free heap, if the tree holds more than `keep`."""
+        """Has the root give back free heap, at least until the tree holds no more than `keep`."""
         page, loop = self._page, asyncio.get_running_loop()
 
         def look(looks_left: int) -> None:
@@ -230,8 +230,9 @@ class Gate:
                 page.free_heap = 0  # or it would be asked for again and again
             loop.call_soon(then)
 
-        if keep is not None and min(page.free_heap, self.touched - keep) >= LEAST_FREE_HEAP:
-            page.untidy = 1
+        excess = 0 if keep is None else self._total(page.denied) - keep
+        if min(page.free_heap, excess) >= LEAST_FREE_HEAP:
+            page.untidy = excess
         look(TRIM_LOOKS)
 
     def _wake_trimmer(self) -> None:

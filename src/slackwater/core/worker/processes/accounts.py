@@ -7,6 +7,8 @@ from dataclasses import dataclass, field
 from slackwater.core.worker.ledger import Ledger
 from slackwater.protocol.memory import Detour, Holding, NeedMemory, Paged, Window
 
+REUSED_SECONDS = 2.0  # after a task has filled its process's heap, for which another is likely to
+
 
 @dataclass(slots=True)
 class Pager:
@@ -55,6 +57,7 @@ class Account:
     grew_at: float = float("-inf")  # when that task last passed both `peak` and `expected`
     grew_from: int = 0  # its `peak` until then
     rose_at: float = float("-inf")  # when it was last granted more than its `peak`
+    filled_at: float = float("-inf")  # when a task last needed most of what it has, with free heap
     caches: tuple[int, int] = 0, 0  # the two largest gains that tasks have left in it
     leak: int = 0  # and the sum of all others
     request: NeedMemory | None = None  # it is waiting for this
@@ -73,6 +76,10 @@ class Account:
         """Its task uses the disk in calls that the worker can't time."""
         return bool(self.pager or self.borrowed_disk)
 
+    def reused_heap(self, now: float) -> int:
+        """Its free heap, if its next tasks are likely to fill that again."""
+        return self.free_heap if now < self.filled_at + REUSED_SECONDS else 0
+
     def grow(self, size: int) -> bool:
         """False, with nothing changed, if that much more does not fit."""
         if fits := self.ledger.reserve(allowances=size):
@@ -89,6 +96,8 @@ class Account:
         self.held, self.free_heap = holding.size - holding.free_heap, holding.free_heap
         self.peak = max(self.peak, holding.peak)
         self.recounting, self.counted_at = False, now
+        if 2 * holding.peak > holding.size:
+            self.filled_at = now
         self.request = None  # whoever still waits will ask again
 
     def note_gain(self) -> None:
@@ -102,6 +111,8 @@ class Account:
     def note_growth(self, need: NeedMemory, now: float) -> None:
         self.held = max(need.wanted - need.free_heap, 0)
         self.free_heap, self.request = need.free_heap, None
+        if self.held > self.free_heap:
+            self.filled_at = now
         if self.held > self.peak:
             self.rose_at = now
         if self.held > max(self.peak, self.expected):

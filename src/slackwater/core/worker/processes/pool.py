@@ -19,6 +19,7 @@ from slackwater.protocol.slots import ONE_SLOT, Granted
 
 MOST_FRESH = 8  # task processes that are new Pythons; a worker with more slots forks the rest
 SPARE_SECONDS = 2.0  # for which an idle process is kept, when there are more processes than slots
+LENDING_SECONDS = 10.0  # or so long while slots are being lent, as a new one must connect afresh
 BLOATED = 32 * MIB  # growth past which replacing an idle process is always worth its imports
 
 
@@ -36,6 +37,7 @@ class Pool:
         self.queue: list[Task] = []  # that wait for one
         self.least_depth = 0  # of the tasks that may start
         self.short = 0  # of memory, to start a process for the latest task that was asked about
+        self.lent_at = float("-inf")  # a slot, by a task that waited for storage
         self.files = Files(store.effects.append)
         self.tree = tree = Tree(store.ledger)
         self.all, self.parents = tree.leaves, tree.parents
@@ -226,7 +228,8 @@ class Pool:
         self._sweep()
 
     def _end_spares(self, is_short: bool) -> None:
-        most = self.count + len(self.seceded)
+        most, now = self.count + len(self.seceded), self._store.now
+        patience = LENDING_SECONDS if now < self.lent_at + LENDING_SECONDS else SPARE_SECONDS
         for each in self._idle() if len(self.all) > most else ():
             # The last fork of an image may have cached what its next task needs.
             others = (other for other in self.all if other is not each and not other.kept)
@@ -234,7 +237,7 @@ class Pool:
             line = self.setup.lines.get(each.line)
             is_last = not any(line and self._is_of(other, each.holder, line) for other in others)
             is_last = is_last and self.files.may_be_wanted(each.outfit)
-            is_stale = not is_last and self._store.now > each.started + SPARE_SECONDS
+            is_stale = not is_last and now > each.started + patience
             if len(self.all) > most and (is_short or is_stale) and not each.values:
                 self.end(each)
 

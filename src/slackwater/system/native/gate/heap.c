@@ -124,6 +124,24 @@ EXPORT int malloc_trim(size_t pad) {
     return released;
 }
 
+/* Gives back this much from the heap's end, which is the last to be used again. 0 if that has less. */
+static int trim_end(int64_t wanted) {
+    int64_t step = 2 * MIB, size = (int64_t)(unsigned)mallinfo().keepcost - step, found = 0;
+    char *block = size > wanted ? NEXT(malloc)(size) : NULL; /* so that no other thread takes it */
+    if (!block) return 0;
+    char *end = (char *)((uintptr_t)(block + size) & -step), *start = end;
+    while (found < wanted && start - step >= block) found += step - absent_from(start -= step, step);
+    trimming++;
+    if (found >= wanted && !madvise(start, end - start, MADV_DONTNEED))
+        page->free_heap = MAX(page->free_heap - found, 0);
+    else found = 0;
+    let_go(block);
+    leave_trace();
+    trimmed = 1;
+    trimming--;
+    return found > 0;
+}
+
 /* Python's small objects, whose maps it would make anew for each task, come from the heap too.
  * Such an arena is told from one of Python's own maps by being off a page's boundary. */
 static void *take_arena(void *unused, size_t size) {
@@ -144,7 +162,9 @@ static void *keep_trimming(void *unused) {
     inside = 1;
     for (;;) {
         int32_t trims = page->trims;
-        if (page->untidy) malloc_trim(0), page->untidy = 0;
+        int64_t wanted = page->untidy;
+        if (wanted && (wanted >= page->free_heap || !trim_end(wanted))) malloc_trim(0);
+        if (wanted) page->untidy = 0;
         const struct timespec *rest = follow_lease();
         if (page->window) page_if_due(), read_around(), rest = &tick;
         syscall(SYS_futex, &page->trims, FUTEX_WAIT, trims, rest);
