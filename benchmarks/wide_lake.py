@@ -199,7 +199,8 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=2000)
     parser.add_argument("--files", type=int, default=48_000)
     parser.add_argument("--folder", type=Path, required=True, help="keeps the input")
-    parser.set_defaults(distinct=1, rows=1_000_000, articles=6_000_000, port=8786)
+    parser.add_argument("--port", type=int, default=8786, help="the bucket has the next but one")
+    parser.set_defaults(distinct=1, rows=1_000_000, articles=6_000_000)
     options = parser.parse_args()
     options.folder.mkdir(parents=True, exist_ok=True)
     storage = {"key": "dummy", "secret": "dummy"}
@@ -225,7 +226,7 @@ def main() -> None:
         figures = {name: round(status[name], 2) for name in ("longest_stall", "longest_cycle")}
         figures |= {name: status["totals"][name] for name in ("tasks_recomputed", "workers_lost")}
         print(json.dumps(figures), flush=True)
-        fleet.end()
+    fleet.end()
 
 
 if __name__ == "__main__":

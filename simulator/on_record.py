@@ -37,7 +37,7 @@ class OnRecord:
                 own = (each for each in results(message.keys) if not each.task.deps)
                 self._check((each for each in own if not each.task.in_gang), Fact.FAILED)
 
-    def _check(self, results: Iterable[Result], fact: Fact) -> None:
+    def _check(self, results: Iterable[Result], fact: int) -> None:
         for result in results:
             if result.literal or result.task.exchange is not None or result.key in self._keys[fact]:
                 continue

@@ -119,7 +119,8 @@ def test_a_run_has_every_field_in_its_place(seed):
         run = msgspec.structs.replace(run, **given)
     task = make(run.key, deps, run.payload, options)
     group, user = task.group, task.group.session.principal
-    group.size, group.needs.usual = run.size_hint, run.scratch
+    group.size = run.size_hint
+    group.needs.learn(run.scratch, 0.0)
     group.writes_inputs, group.session.by_token = run.writes_inputs, flag()
     run.is_personal = run.sets_up and group.session.by_token
     run.may_start_again = run.repeatable

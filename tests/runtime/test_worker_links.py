@@ -107,6 +107,28 @@ def test_all_that_is_news_comes_in_order_and_then_the_close(play, monkeypatch, k
     play(story)
 
 
+@pytest.mark.parametrize("kept", [0, 10])
+def test_a_large_clusters_routine_reports_are_thinned_and_the_last_still_comes(
+    play, monkeypatch, kept
+):
+    async def story(desk):
+        desk.links.busy_workers = 2000
+        channel, link = await desk.join()
+        await desk.until(lambda: desk.links.board.patience)
+        desk.links._next_beat = 0.0
+        desk.links.tick()
+        desk.links.send([(link, [workers.Stop()])])  # which follows that beat down the trunk
+        while workers.Stop() not in await channel.receive(TO_WORKER):
+            pass
+        readings = [workers.Health(in_memory=size) for size in range(100)]
+        channel.send([*readings, spilled := workers.Spilled([1], [])])
+        await desk.until(lambda: readings[-1] in desk.said(link))
+        assert spilled in desk.said(link) and len(desk.said(link)) == 3
+
+    monkeypatch.setattr(worker_links, "FEW_WORKERS", kept)
+    play(story)
+
+
 def test_an_express_workers_report_passes_older_ones(play, monkeypatch):
     async def story(desk):
         peers = [await desk.join() for _ in range(3)]

@@ -24,6 +24,7 @@ class Beat(Message):
     gather: float  # seconds between frames of reports, or 0 if none is to wait
     first: Sequence[int] = ()  # links whose reports pass those that queue
     tokens: Sequence[str] = ()  # as in Setup
+    patience: float = 0.0  # seconds for which routine reports may wait
 
 
 class Mail(Message):

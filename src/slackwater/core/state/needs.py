@@ -19,12 +19,20 @@ class Needs:
     end in a second start, so it also covers all but a few of those.
     """
 
-    usual: int = 0
     most: int = 0  # a decaying maximum
     longest: int = 0  # seconds, for which one that needed half of that has run
     whole: int = 0  # what one needed, with its inputs, that was too much for its worker
     _recent: tuple[int, ...] = ()
     _of_long: tuple[int, ...] = ()  # the same, but 0 for a short task
+    _usual: int | None = 0  # None until it is next asked for: many tasks end in one turn
+
+    @property
+    def usual(self) -> int:
+        if self._usual is None:
+            needs, few = sorted(self._recent), len(self._recent) // FEW
+            planned = max(needs[few], sorted(self._of_long)[-1 - few])
+            self._usual = needs[bisect_right(needs, ALIKE * planned) - 1]
+        return self._usual
 
     def outgrew(self, scratch: int, whole: int) -> None:
         self.whole = whole
@@ -37,6 +45,4 @@ class Needs:
         self.most = max(need, self.most * 255 // 256)
         if 2 * need >= self.most:
             self.longest = max(self.longest, int(seconds))
-        needs, few = sorted(self._recent), len(self._recent) // FEW
-        planned = max(needs[few], sorted(self._of_long)[-1 - few])
-        self.usual = needs[bisect_right(needs, ALIKE * planned) - 1]
+        self._usual = None

@@ -25,7 +25,8 @@ def note_timed(cluster: Cluster, worker: Worker, timed: Timed) -> None:
     if (group := cluster.groups.get(timed.group)) is not None:
         report = group.report
         report.starting += timed.starting
-        if timed.seconds:
+        least = report.slowest[-1].seconds if len(report.slowest) == MOST_SLOWEST else 0.0
+        if timed.seconds > least:
             others = (each for each in report.slowest if each.name != timed.step)
             slowest = [*others, TaskTime(timed.step, worker.name, timed.seconds)]
             report.slowest = nlargest(MOST_SLOWEST, slowest, attrgetter("seconds"))

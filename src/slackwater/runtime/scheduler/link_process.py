@@ -68,7 +68,7 @@ class LinkProcess:
             self._board.send(order)
         else:
             self._gather, self._board.first = order.gather, set(order.first)
-            self._keys.tokens = list(order.tokens)
+            self._keys.tokens, self._board.patience = list(order.tokens), order.patience
 
     async def _serve(self, channel: Channel, purpose: Purpose) -> None:
         if purpose is Purpose.PROBE:

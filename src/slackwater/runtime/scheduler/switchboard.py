@@ -6,7 +6,7 @@ import asyncio
 import time
 from collections import OrderedDict
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import count
 from math import inf
 
@@ -16,8 +16,9 @@ from slackwater.config.limits import KIB
 from slackwater.net.channel import Channel
 from slackwater.protocol.base import Ping
 from slackwater.protocol.trunk import Mail, Reports
-from slackwater.protocol.workers import FromWorker, Health
+from slackwater.protocol.workers import FromWorker
 from slackwater.runtime.scheduler.mail import encode, frames_of
+from slackwater.runtime.scheduler.routine import Routine
 
 BEAT_SECONDS = 0.25
 PING_SECONDS = 2.0
@@ -44,7 +45,7 @@ class _Line:
     channel: Channel
     mailed: float  # when
     news: list[FromWorker]  # read, and not yet taken
-    health: Health | None = None  # the latest
+    routine: Routine = field(default_factory=Routine)
     is_new: bool = True
     ended: bool = False
     is_behind: bool = False  # further bytes wait in its channel
@@ -67,6 +68,7 @@ class Switchboard:
     def __init__(self, first_link: int, wake: Callable[[], None]) -> None:
         """`wake` is called when there is something to take."""
         self.gather = 0.0  # seconds between calls of `wake`
+        self.patience = 0.0  # seconds for which routine reports may wait
         self.first: set[int] = set()  # a few links, whose news is taken before older news
         self._wake = wake
         self._is_gathering = False
@@ -105,6 +107,7 @@ class Switchboard:
         channel.favour()
         await channel.watch(arrived)
         self._read(line)
+        line.routine.release(line.news, time.monotonic())
         line.ended = True
         self._queue(line)
 
@@ -145,12 +148,7 @@ class Switchboard:
 
     def _read(self, line: _Line) -> None:
         for messages in line.channel.frames(line):
-            for message in messages:
-                if type(message) is Health:
-                    if message == line.health:
-                        continue
-                    line.health = message
-                line.news.append(message)
+            line.routine.sift(messages, line.news, time.monotonic(), self.patience)
 
     def _report(self, line: _Line, reports: Reports) -> None:
         if line.is_new:
@@ -179,6 +177,10 @@ class Switchboard:
         due = now + BEAT_SECONDS - ping_seconds
         unmailed = [line.number for line in lines if line.mailed < due]
         self.send(Mail(unmailed, [_PING] * len(unmailed)))
+        long_ago = now - self.patience
+        for line in [line for line in lines if line.routine.since <= long_ago]:
+            line.routine.release(line.news, now)
+            self._queue(line)
         lossy, overdue = self._lossy_hosts(now), now - OVERDUE_SECONDS
         for line in [line for line in lines if line.channel.last_heard < overdue]:
             if line.is_held_up(now, line.channel.peer_host in lossy):

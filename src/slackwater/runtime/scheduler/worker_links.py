@@ -38,7 +38,11 @@ NUMBER_BITS = 40  # of a link's number, below those that say who keeps it
 # Each turn of the scheduler has a fixed cost. So the more workers are busy, the longer their
 # reports are gathered, and a lone task's never is. See journal/link-processes.md.
 WORKERS_A_MILLISECOND, MOST_GATHER_MILLISECONDS = 50, 20
-STRAGGLING = 1 / 8  # of that time, for which the first link process's frame waits for the others'
+# Past so many busy workers, their routine reports wait too. See journal/routine-reports.md.
+MANY_BUSY, PATIENCE_A_WORKER, MOST_PATIENCE = 100, 5e-4, 0.75
+STRAGGLING = (
+    1 / 8
+)  # of the gathering, for which the first link process's frame waits for the others'
 QUEUED_SECONDS = 0.05  # for which reports wait in a link process, past which reading comes first
 LATE_SECONDS = 2 * BEAT_SECONDS  # without a beat, after which no worker's silence means anything
 # After which a link process is ended, before its workers give up on their links. It is counted in
@@ -206,7 +210,9 @@ class WorkerLinks:
             is_open.add(link)
             if self._announcement is not None:
                 self.send([(link, [self._announcement])])
-        if spoke := [each for each in reports.spoke if each[0] in is_open]:
+        if not is_open.issuperset(map(_LINK, spoke := reports.spoke)):
+            spoke = [each for each in spoke if each[0] in is_open]
+        if spoke:
             handle(WorkersSpoke(spoke))
         for link in reports.closed:
             is_open.discard(link)
@@ -248,10 +254,12 @@ class WorkerLinks:
             self._next_beat = now - now % BEAT_SECONDS + BEAT_SECONDS
             gather = min(self.busy_workers // WORKERS_A_MILLISECOND, MOST_GATHER_MILLISECONDS)
             self.board.gather = gather / 1000
+            patience = min(self.busy_workers * PATIENCE_A_WORKER, MOST_PATIENCE)
+            self.board.patience = patience = patience if self.busy_workers > MANY_BUSY else 0.0
             self.board.first = set(self.read_first)
             self.board.beat()
             for trunk in self._trunks:
-                trunk.send(Beat(self.board.gather, self.read_first, self.setup.tokens))
+                trunk.send(Beat(self.board.gather, self.read_first, self.setup.tokens, patience))
         for trunk in self._trunks:
             trunk.quiet_ticks += not trunk.has_news
             if trunk.quiet_ticks > 1:
