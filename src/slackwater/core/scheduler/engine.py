@@ -67,7 +67,9 @@ from slackwater.protocol.store import Deposited, Unserved
 from slackwater.protocol.tasks import Acted, Recorded, Renew, Restarting
 from slackwater.protocol.truces import Farewell, Fenced, Heeded
 
-REST_SECONDS_A_WORKER = 5e-4  # between policy cycles, which look at each, while no job runs
+# Between the parts of a cycle that look at each worker: the surveys, and the policies while a job
+# runs and while none does. See journal/routine-reports.md.
+SURVEY_SECONDS_A_WORKER, POLICY_SECONDS_A_WORKER, REST_SECONDS_A_WORKER = 3.5e-4, 2.25e-4, 5e-4
 WEAKENED_AT_ONCE = 50_000
 SAMPLED_RATES = 128  # workers whose measured network rate stands for the cluster's
 
@@ -84,7 +86,7 @@ class Engine:
     ) -> None:
         self.cluster = cluster
         self.copies_settled = False  # an order may have been waiting for this; the owner resets it
-        self._rested = self._placed = 0.0
+        self._rested = self._placed = self._next_survey = 0.0
         self._saturated = False  # workers were left waiting for their turn to be given work
         self.quota = Quota(cluster)
         self.transfers = transfers = Transfers(cluster)
@@ -368,6 +370,10 @@ class Engine:
         before = self.membership.listening
         self.membership.tick(elapsed)
         self.leases.tick()
+        rest = SURVEY_SECONDS_A_WORKER * len(cluster.workers)
+        if surveys := cluster.now >= self._next_survey:
+            self._next_survey = cluster.now + rest
+            self.accounts.survey()
         self.accounts.cycle()
         self.printing.cycle()
         if cluster.recovering:
@@ -386,19 +392,20 @@ class Engine:
         self.exchanges.tick()
         self.generations.tick()
         self.retries.tick()
-        self.misfits.tick()
+        if surveys:
+            self.misfits.tick()
         if self.storing.is_on:
             self.storing.cycle(self.capacity.holds_any_back)
         self.capacity.cycle(elapsed)
         self.setbacks.cycle(self.capacity.quota.is_crowded)
         self.environments.tick()
-        if cluster.now - self._placed >= 2 * cluster.linger:  # it has little news any sooner
+        if cluster.now - self._placed >= max(rest, 2 * cluster.linger):  # little is new any sooner
             self._placed = cluster.now
             self.placement.tick()
         remake_awaited(cluster, self.lifecycle)
         is_at_rest = not (self.accounts.any_running or self.manager.has_news)
-        rest = REST_SECONDS_A_WORKER * len(cluster.workers) if is_at_rest else cluster.linger
-        if cluster.now < self._rested + rest:
+        each = REST_SECONDS_A_WORKER if is_at_rest else POLICY_SECONDS_A_WORKER
+        if cluster.now < self._rested + max(each * len(cluster.workers), cluster.linger):
             return
         self._rested = cluster.now
         sample = islice(cluster.workers.values(), SAMPLED_RATES)

@@ -54,7 +54,7 @@ class Accounts:
         self._held_back = held_back
         self._paced_slots = paced_slots
         self._silence = silence
-        self._on_silent = Counter[Job]()  # tasks, at the last cycle
+        self._on_silent = Counter[Job]()  # tasks, at the last survey
         self._seceded = Counter[Job]()  # likewise; these want no slot
         self._paused_slots = 0  # likewise
         self._accounts: dict[Job, Account] = {}
@@ -144,19 +144,21 @@ class Accounts:
             self.account(job)
             self._closing.told[job] = True
 
-    def cycle(self) -> None:
-        cluster = self._cluster
-        long_ago = cluster.now - LOST_SECONDS
-        for worker in list(takewhile(lambda each: each.time < long_ago, cluster.lost.values())):
-            del cluster.lost[worker.name]
+    def survey(self) -> None:
         self._on_silent, self._seceded = Counter(), Counter()
         self._paused_slots = 0
-        for each in cluster.workers.values() if self._running else ():
+        for each in self._cluster.workers.values() if self._running else ():
             self._paused_slots += each.slots if each.health.paused else 0
             if each.assigned and self._silence(each) > OVERDUE_SECONDS:
                 self._on_silent.update(task.group.job for task in each.assigned.values())
             if each.seceded:
                 self._seceded.update(task.group.job for task in each.seceded.values())
+
+    def cycle(self) -> None:
+        cluster = self._cluster
+        long_ago = cluster.now - LOST_SECONDS
+        for worker in list(takewhile(lambda each: each.time < long_ago, cluster.lost.values())):
+            del cluster.lost[worker.name]
         self._restore()  # for the time being, while the cluster recovers
         if cluster.recovering or self._read_back or cluster.now < self._next_sweep:
             return
