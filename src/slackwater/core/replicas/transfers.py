@@ -11,6 +11,7 @@ from __future__ import annotations
 from collections import Counter
 from itertools import count, islice
 
+from slackwater.config.limits import STALL_SECONDS
 from slackwater.core.replicas.relays import Relays
 from slackwater.core.replicas.tuning import (
     HOP_SECONDS,
@@ -201,7 +202,9 @@ class Transfers:
             sent = tree.fanout + self._cluster.domains.has_zones
             streams = sent * max(self._followed[receiver], self._followed[sender or receiver])
             share = max(streams, len(receiver.incoming))  # of either end's link
-            expected = rate / share if result.size > WATCHED_SECONDS * rate else 0.0
+            expected = rate / share
+            if result.size <= WATCHED_SECONDS * rate:  # only a sick link is worth a move
+                expected = min(expected, result.size / STALL_SECONDS)
             self._start(result, receiver, sender, turn, expected)
 
     def _start(
