@@ -272,7 +272,7 @@ class Relieve(Policy):
 
     def _moves(self, view: View) -> Iterator[Suggestion]:
         targets = (node for node in _roomy(view, self.ROOMY) if node.idle)
-        if not (sources := self._sources(view)) or (target := next(targets, None)) is None:
+        if (target := next(targets, None)) is None or not (sources := self._sources(view)):
             return
         spare = (self.RELIEVED - target.load) * target.room
         for node in sources:
