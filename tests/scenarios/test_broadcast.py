@@ -6,6 +6,7 @@ from scenarios.stage import GB, SPARSE, Stage, make, on, read
 from simulator.workloads import persist
 from slackwater.config.limits import MIB
 from slackwater.core.replicas.tuning import MOST_FOLLOWED, RECEIVERS
+from slackwater.core.worker.following import Lag
 from slackwater.protocol.transfers import PIECE_BYTES
 
 LINK = 250 * MIB
@@ -135,6 +136,15 @@ def test_machines_that_have_finished_take_over_the_rest_of_a_slow_chain():
     stage.network.latency = 0.04  # so that its hops take 6 s
     assert broadcast(stage, size=400 * MIB) < 6.5
     assert len(stage.attempts) == 99
+
+
+def test_a_sender_has_longer_for_its_first_word_than_for_later_ones():
+    lag = Lag(SIZE)
+    lag.begin(0)
+    assert [lag.lags(0, None, LINK) for _ in range(3)] == [False, False, True]
+    lag.begin(0)
+    lag.heard(0)
+    assert lag.lags(0, None, LINK)
 
 
 def test_a_bad_byte_is_caught_where_it_enters_and_reaches_no_holder():
