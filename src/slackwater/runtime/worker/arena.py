@@ -78,6 +78,23 @@ class Arena:
         if size >= LEAST_HUGE:
             self._make(pages.make_pages, offset, size)
 
+    def warmer(self, offset: int, size: int) -> Callable[[int], None]:
+        """For a claimed range that a link fills. It is told how much has come, and keeps ahead.
+
+        A machine's workers would otherwise all make a table's pages at once, while its link idles.
+        """
+        made = offset
+
+        def keep_ahead(filled: int) -> None:
+            nonlocal made
+            wanted = offset + filled + filled // 2 + WARM_BYTES
+            end = min(wanted + -wanted % HUGE_PAGE, offset + size)
+            if size >= LEAST_HUGE and made < min(end, offset + filled + filled // 4 + WARM_BYTES):
+                self._make(pages.make_pages, made, end - made)
+                made = end
+
+        return keep_ahead
+
     def make_ahead(self, offset: int, size: int) -> None:
         """For a free range, which many results will take."""
         self._make(pages.make_pages if self.slack else pages.make_adjacent_pages, offset, size)

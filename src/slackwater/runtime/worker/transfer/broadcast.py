@@ -35,8 +35,12 @@ class Arrival:
     copy that is bad. It is then begun afresh, and so are those that follow it.
     """
 
-    def __init__(self, copy: Copy, view: memoryview) -> None:
+    def __init__(
+        self, copy: Copy, view: memoryview, warm: Callable[[int], None] = lambda _: None
+    ) -> None:
+        """`warm` is told how much has arrived, so that it can ready the memory for more."""
         self.copy = copy
+        self._warm = warm
         self.arrived = 0
         self.round = 0  # rises when it is begun afresh
         self.lag = Lag(copy.size)
@@ -54,6 +58,7 @@ class Arrival:
         """Takes the rest as Pieces. False if the peer gives up, or the checksum fails."""
         copy = self.copy
         while True:
+            self._warm(self.arrived)
             async with asyncio.timeout(STALL_SECONDS):
                 piece = await channel.receive(_PIECE, KIB)
             if piece.start == ABSENT:
@@ -82,6 +87,7 @@ class Arrival:
         self._begin_afresh()
         intact = None
         while intact is None:
+            self._warm(self.arrived)
             intact = await self._take(channel, min(PIECE_BYTES, copy.size - self.arrived))
         return intact
 
