@@ -75,6 +75,9 @@ class Performer:
                 case effects.Fetch(copy, str(at)) if at.startswith(IN_STORE) and not copy.source:
                     self._prepare(copy)
                     self._depositing.fetch(copy, at)
+                case effects.Fetch(copy, address) if copy.source and copy.size > MOST_PACKED:
+                    arena.claim(copy.offset, copy.size)  # its pages are made as its pieces come
+                    self._peers.fetch(copy, address)
                 case effects.Fetch():
                     self._prepare(effect.copy)
                     self._peers.fetch(effect.copy, effect.address)

@@ -228,7 +228,8 @@ class Peers:
     def _arrival_of(self, copy: Copy) -> Arrival:
         self._arrivals = {c: each for c, each in self._arrivals.items() if c.busy >= Busy.LOCATING}
         if copy not in self._arrivals:
-            self._arrivals[copy] = Arrival(copy, self._arena.view(copy.offset, copy.size))
+            arena, span = self._arena, (copy.offset, copy.size)
+            self._arrivals[copy] = Arrival(copy, arena.view(*span), arena.warmer(*span))
         return self._arrivals[copy]
 
     async def _follow(self, copy: Copy, address: str | None) -> None:
