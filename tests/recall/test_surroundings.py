@@ -1,5 +1,7 @@
 """The cache sees the workers' packages, and objects and pages that change back."""
 
+import os
+import sys
 import threading
 from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -128,3 +130,14 @@ def test_an_answer_is_not_kept_under_a_page_that_it_did_not_get(desk):  # noqa: 
         assert desk.cached(*call).result() == b"1"
         assert desk.is_hit(*call)
         server.shutdown()
+
+
+def test_tasks_that_each_need_a_new_process_get_forks(desk):  # noqa: F811
+    def read(path):
+        return path.read_text(), os.getpid(), tuple(sys.orig_argv)
+
+    for at in range(6):
+        (desk.data / str(at)).write_text("1")
+    found = [desk.cached(read, path).result() for path in desk.data.iterdir()]
+    _, pids, pythons = map(set, zip(*found[2:], strict=True))
+    assert (len(pids), len(pythons)) == (4, 1)

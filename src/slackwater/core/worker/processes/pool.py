@@ -15,7 +15,7 @@ from slackwater.core.worker.store import Store
 from slackwater.protocol.base import REPLAYS
 from slackwater.protocol.live import Hold, Loaded
 from slackwater.protocol.scripts import DRIVER_DEPTH
-from slackwater.protocol.slots import ONE_SLOT, Granted
+from slackwater.protocol.slots import COVER_MARK, ONE_SLOT, Granted
 
 MOST_FRESH = 8  # task processes that are new Pythons; a worker with more slots forks the rest
 SPARE_SECONDS = 2.0  # for which an idle process is kept, when there are more processes than slots
@@ -336,6 +336,8 @@ class Pool:
             line.share_libraries()
         if not holder and sum(each.origin is None for each in self.all) >= MOST_FRESH:
             line.share(["cloudpickle"])  # so that there is a template
+        if not holder and task.run.payload.endswith(COVER_MARK):  # each may need a new process
+            line.share(["cloudpickle", "slackwater.task.coverage.check"])
         if line.is_importing and not holder:  # it would import for itself
             return
         origin = holder.process if holder else line.origin
