@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import argparse
 import gc
+from collections import defaultdict
 from random import Random
 from typing import Any, NamedTuple
 
@@ -14,9 +15,10 @@ from dask.task_spec import Task as Node
 from dask.task_spec import TaskRef
 
 from simulator.client import Client, Wait
+from simulator.faults import Faults
 from simulator.fleet_join import BATCH_TASKS, JoinWorld, add_exchange, specs_of
 from simulator.work import Habits, Task
-from simulator.world import default_policies
+from simulator.world import Host, default_policies
 from slackwater.bench.options import number
 from slackwater.config.limits import KIB, MIB
 from slackwater.exchange.declaring import declare
@@ -28,17 +30,40 @@ PART_BYTES, TOTALS_BYTES, TABLE_BYTES = 90 * MIB, 2 * MIB, 240 * MIB
 READ_SECONDS, TOTAL_SECONDS, SCORE_SECONDS, SHORT_SECONDS = 0.9, 0.17, 0.8, 0.03
 SLOWDOWNS = 0.75, 1.5  # of a machine, drawn for the night
 DRIFT = 0.15  # by which each then differs in the last phase
+TABLE_SECONDS = 3.0
+# This share of the machines slow down further, each at some time in the last phase's first seconds.
+STRUCK_SHARE, STRUCK_SLOWDOWNS, STRUCK_WITHIN = 1 / 16, (1.5, 2.5), 12.0
 KEYS_A_JOB = 1 << COUNTER_BITS - 3
 
 
 class Night(NamedTuple):
-    """Seconds to the model and from there on, each beside what evenly busy slots would take."""
+    """Seconds to the model and from there on, each beside what evenly busy slots would take at
+    their first speeds. A tail is from when nine machines in ten had ended to when the last had."""
 
     fitted: float
     least_to_fit: float
     scored: float
     least_to_score: float
     crossed_mib: float
+    first_tail: float
+    second_tail: float
+    made_again: int
+
+
+class LakeWorld(JoinWorld):
+    def __init__(self, seed: int) -> None:
+        super().__init__(seed, default_policies)
+        self.ends: dict[str, dict[str, float]] = defaultdict(dict)  # by group and machine
+
+    def finished(self, key: int) -> None:
+        super().finished(key)
+        task = self.scheduler.machine.cluster.tasks.get(key)
+        if task and task.worker:
+            self.ends[self.work.tasks[key].group][task.worker.host] = self.clock.now
+
+    def tail(self, group: str) -> float:
+        ends = sorted(self.ends[group].values())
+        return ends[-1] - ends[max(9 * len(ends) // 10 - 1, 0)]
 
 
 def _totals(client: Client, parts: list[Task], cluster: tuple[int, int]) -> list[Task]:
@@ -70,7 +95,7 @@ def _totals(client: Client, parts: list[Task], cluster: tuple[int, int]) -> list
 
 
 def run_night(machines: int, seed: int = 1, files_a_worker: int = FILES_A_WORKER) -> Night:
-    world, random = JoinWorld(seed, default_policies), Random(seed)
+    world, random = LakeWorld(seed), Random(seed)
     workers = machines * WORKERS_A_MACHINE
     for index in range(workers):
         world.add_worker(f"w{index}", f"m{index // WORKERS_A_MACHINE}", MEMORY, slots=1)
@@ -79,18 +104,23 @@ def run_night(machines: int, seed: int = 1, files_a_worker: int = FILES_A_WORKER
         host.inward.rate = host.outward.rate = LINK_RATE
         host.disk.rate = DISK_RATE
     slowdowns = {host: random.uniform(*SLOWDOWNS) for host in hosts}
-    figures: list[float] = []
+    faults, figures = Faults(world), list[float]()
 
     def phase(client: Client, tasks: list[Task], wanted: list[Task], drift: float) -> Wait[None]:
         times = {host: n * random.lognormvariate(0, drift) for host, n in slowdowns.items()}
         for worker in world.workers.values():
             worker.slowdowns = [times[worker.host]]
+        world.faults += len(set(times.values())) > 1  # so a task may finish twice
         began, speed = world.clock.now, sum(WORKERS_A_MACHINE / n for n in times.values())
         yield from client.wait(wanted)
         figures.extend([world.clock.now - began, sum(each.seconds for each in tasks) / speed])
 
+    def strike(host: Host, times: float) -> None:
+        for worker in (each for each in world.workers.values() if each.host is host):
+            faults.slow_tasks(worker.name, times * max(worker.slowdowns))
+
     def program(client: Client) -> Wait[None]:
-        table = client.task("table", size=TABLE_BYTES, seconds=READ_SECONDS)
+        table = client.task("table", size=TABLE_BYTES, seconds=TABLE_SECONDS)
         lengths = [random.uniform(0.5, 1.5) for _ in range(workers * files_a_worker)]
         parts = [
             client.task("read", [table], int(n * PART_BYTES), n * READ_SECONDS) for n in lengths
@@ -102,6 +132,9 @@ def run_night(machines: int, seed: int = 1, files_a_worker: int = FILES_A_WORKER
         pairs = zip(parts, lengths, strict=True)
         scores = [client.task("score", [part], seconds=n * SCORE_SECONDS) for part, n in pairs]
         client.submit(scores, scores, BATCH_TASKS)
+        for host in random.sample(hosts, int(STRUCK_SHARE * machines)):
+            at, times = random.uniform(0, STRUCK_WITHIN), random.uniform(*STRUCK_SLOWDOWNS)
+            world.after(at, strike, host, times)
         yield from phase(client, scores, scores, DRIFT)
 
     world.run_for(2.0)
@@ -109,7 +142,9 @@ def run_night(machines: int, seed: int = 1, files_a_worker: int = FILES_A_WORKER
     world.run()
     fitted, least_to_fit, scored, least_to_score = figures
     crossed = sum(each.inward.carried for each in hosts) / MIB
-    return Night(fitted, least_to_fit, scored, least_to_score, crossed)
+    again = sum(task.finishes - 1 for task in world.work.tasks.values() if task.finishes)
+    tails = world.tail("read"), world.tail("score")
+    return Night(fitted, least_to_fit, scored, least_to_score, crossed, *tails, again)
 
 
 def main() -> None:

@@ -21,6 +21,7 @@ from slackwater.core.scheduler.placement.queues import Queue
 from slackwater.core.scheduler.placement.settling import Settling
 from slackwater.core.scheduler.placement.shares import Share, Shares
 from slackwater.core.scheduler.placement.stealing import Stealing
+from slackwater.core.scheduler.placement.tails import Tails
 from slackwater.core.scheduler.placement.teams import Teams, group_made, has_team
 from slackwater.core.scheduler.placement.tuning import (
     BURSTING_JOB,
@@ -61,7 +62,8 @@ class Placement:
             cluster, self._shares, self._backlogs, self._lanes, self._settling, self._stealing
         )
         self.awards, self.pacing, self.remove = filling.awards, filling.pacing, filling.leave_window
-        self._levelling = Levelling(cluster, self._shares, self._lanes, self._backlogs)
+        self.tails = tails = Tails(cluster, self._shares, self._backlogs, self._stealing)
+        self._levelling = Levelling(cluster, self._shares, self._lanes, self._backlogs, tails.keeps)
         self._express = Express(cluster, self._shares, self._backlogs)
         self.turns = Turns()
         size_windows(cluster)

@@ -7,6 +7,7 @@ journal/levelling.md has the figures.
 from __future__ import annotations
 
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass
 from heapq import nlargest, nsmallest
 from operator import attrgetter
@@ -45,13 +46,22 @@ class _Drain:
 
 
 class Levelling:
-    def __init__(self, cluster: Cluster, shares: Shares, lanes: Lanes, backlogs: Backlogs) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        shares: Shares,
+        lanes: Lanes,
+        backlogs: Backlogs,
+        is_kept: Callable[[Task], bool],
+    ) -> None:
+        self._is_kept = is_kept
         self._cluster = cluster
         self._shares = shares
         self._lanes = lanes
         self._backlogs = backlogs
         self._drains: dict[str, _Drain] = {}
-        self._moved: list[tuple[Task, str, int]] = []  # from which machine, with how many bytes
+        self._moved: list[tuple[Task, str, str, int]] = []  # from and to which machine, and bytes
+        self._leaving, self._arriving = Counter[str](), Counter[str]()  # of those, by machine
 
     def tick(self) -> None:
         self._moved = [each for each in self._moved if _is_being_copied(each[0])]
@@ -68,7 +78,7 @@ class Levelling:
                 self._level(nlargest(MOST_LATE, late, _END), early, usual)
 
     def sources(self) -> set[str]:
-        return {host for _, host, size in self._moved if size}
+        return {host for _, host, _, size in self._moved if size}
 
     def _place(self, worker: Worker) -> str:
         """On a single machine, each worker stands for one."""
@@ -99,9 +109,12 @@ class Levelling:
         def load(worker: Worker) -> float:
             return self._backlogs[worker].queued_and_sent / worker.slots
 
-        copying = Counter[str]()
-        for _, host, size in self._moved:
-            copying[host] += size
+        self._leaving, self._arriving = Counter[str](), Counter[str]()
+        for _, source_host, target_host, size in self._moved:
+            self._leaving[source_host] += size
+            self._arriving[target_host] += size
+        budget = LINK_SECONDS * self._cluster.network_rate
+        early = [each for each in early if self._arriving[each.workers[0].host] <= budget]
         for source in late:
             slots = sum(each.slots for each in source.workers)
             saved = slots * source.end / source.length  # for each task, with what follows it
@@ -113,23 +126,24 @@ class Levelling:
                 if thief := min(able, key=load, default=None):
                     if (victim := max(source.workers, key=load)).spared:
                         break  # it passes tasks on by itself, and its disk or link may be slow
-                    if not (moved := self._move(victim, thief, excess, saved, copying)):
+                    if not (moved := self._move(victim, thief, excess, saved)):
                         break
                     excess, source.most = excess - moved, source.most - moved
                     early[0].most += moved
                 early.pop(0)
 
-    def _move(
-        self, victim: Worker, thief: Worker, most: int, saved: float, copying: Counter[str]
-    ) -> int:
+    def _move(self, victim: Worker, thief: Worker, most: int, saved: float) -> int:
         """From the far end to the front, so that the link is used now and not at the end."""
         cluster, backlogs, moved = self._cluster, self._backlogs, 0
         ((share, queue),) = backlogs[victim].queues.items()
-        for task in queue.last(min(RUN, most, len(queue) // 2)):
+        count = min(RUN, most, len(queue) // 2)
+        last = queue.last(count + RUN)
+        for task in [each for each in last if not self._is_kept(each)][:count]:
             size = missing_bytes(task.deps, thief)
             budget = LINK_SECONDS * cluster.network_rate * (2 if moved else 1)  # for whole runs
+            copying = max(self._leaving[victim.host], self._arriving[thief.host])
             if (
-                copying[victim.host] > max(budget, LINK_TASKS * size)
+                copying > max(budget, LINK_TASKS * size)
                 or size > saved * SAME_MACHINE_RATE  # serving it would cost more than running it
                 or has_team(task)
                 or missing_bytes(hot_inputs(task), thief)
@@ -137,8 +151,9 @@ class Levelling:
             ):
                 break
             backlogs.add(task, share, thief, hurried=True)
-            self._moved.append((task, victim.host, size))
-            copying[victim.host] += size
+            self._moved.append((task, victim.host, thief.host, size))
+            self._leaving[victim.host] += size
+            self._arriving[thief.host] += size
             moved += 1
         queue.trim()
         return moved

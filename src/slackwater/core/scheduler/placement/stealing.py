@@ -46,6 +46,7 @@ class Stealing:
 
     def __init__(self, cluster: Cluster, backlogs: Backlogs) -> None:
         self.has_room: Callable[[Task], bool] = lambda _: True  # its user may take another slot
+        self.is_kept: Callable[[Task], bool] = lambda _: False  # see Tails
         self._cluster = cluster
         self._backlogs = backlogs
         self.recalled: dict[int, tuple[Worker, Worker]] = {}  # victim and thief
@@ -231,7 +232,7 @@ class Stealing:
         size = missing_bytes((dep for dep in task.deps if not (stolen and dep.hot)), thief)
         copying = (stolen + 1) * size / max(cluster.network_rate, SAME_MACHINE_RATE)
         if is_far and size:  # a machine's workers share its link, so moves queue [one-link]
-            if victim.host in self.levelled:
+            if victim.host in self.levelled or self.is_kept(task):
                 return False
             queueing = max(links[victim.host], links[thief.host], cluster.now) - cluster.now
             copying = queueing + size / (cluster.network_rate * LINK_SHARE)

@@ -75,10 +75,14 @@ class Generations:
     def may_replace(self, task: Task, checksum: int, meaning: int) -> bool:
         """Whether `accept` would have to look at all that was made from the former result."""
         result = task.result
-        if result.checksum in (0, checksum) or (meaning and meaning == self._meaning(result)):
+        if result.checksum in (0, checksum) or self.is_equal(result, meaning):
             return False
         built_on = self._cluster.built_on
         return not (is_for_its_only_taker(result) or is_known_too_late(built_on, result))
+
+    def is_equal(self, result: Result, meaning: int) -> bool:
+        """Whether other bytes, which have this meaning, are the same value."""
+        return meaning != 0 and meaning == self._meaning(result)
 
     def undo(self, tasks: Collection[Task]) -> None:
         for result in (each for task in tasks for each in task.results):
@@ -93,7 +97,7 @@ class Generations:
         if result.checksum != checksum:
             if not result.checksum:
                 pass
-            elif meaning and meaning == self._meaning(result):
+            elif self.is_equal(result, meaning):
                 self._take_as_equal(result)
             elif is_for_its_only_taker(result):
                 if not self._meaning(result):  # the equal checksums are listed under one

@@ -1,0 +1,281 @@
+"""Has idle workers make again the inputs that a late machine's link can't pass on in time.
+
+A task stays in its backlog until the new copy is there, so it runs wherever it can start first,
+and a wrong forecast costs only idle time. journal/spare-runs.md has the figures.
+"""
+
+from __future__ import annotations
+
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from heapq import heapify, heappop, heappush
+from itertools import chain, islice
+from operator import attrgetter
+from statistics import median_low
+from typing import Protocol
+
+from slackwater.core.scheduler.placement.backlogs import Backlogs
+from slackwater.core.scheduler.placement.constraints import may_move
+from slackwater.core.scheduler.placement.estimate import missing_bytes
+from slackwater.core.scheduler.placement.shares import Shares
+from slackwater.core.scheduler.placement.stealing import Stealing
+from slackwater.core.scheduler.placement.teams import has_team
+from slackwater.core.scheduler.placement.tuning import LINK_SHARE, NEGLIGIBLE_INPUT, SAMPLE
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import QUEUED, Group, Result, Task, Worker
+
+# Help begins for a machine that would end so much later than the usual one, even after what its
+# link can carry by then, and has looked like it for so long.
+LATE_TIMES, LATE_SECONDS, STEADY_SECONDS = 1.15, 2.0, 1.5
+SLOWER = 1.25  # times as long as on the usual one, that its tasks must take too
+LEAD_SECONDS = 15.0  # of slack, in getting ready for the first idle worker
+REST_SECONDS_A_WORKER = 4e-4  # between forecasts, which look at each, while nothing is late
+MOST_LATE, MOST_TRIED = 128, 512  # machines and helpers, in one cycle
+RUNS_A_SLOT = 2  # so that a helper has work between two cycles
+LEAST_TIMED = 8  # tasks of a group, before its end is foretold
+
+
+class Maker(Protocol):
+    """See `SpareRuns`."""
+
+    def delay(self, result: Result) -> float | None: ...
+
+    def prepare(self, result: Result, worker: Worker) -> bool: ...
+
+    def is_proven(self, group: Group) -> bool: ...
+
+    def start(self, result: Result, worker: Worker) -> bool: ...
+
+
+@dataclass(slots=True, eq=False)
+class _Machine:
+    host: str
+    workers: list[Worker] = field(default_factory=list)  # that have tasks waiting
+    length: int = 0  # of their backlogs and windows, less the tasks that are being helped
+    slots: int = 0
+    seconds: float = 0.0  # that one task takes there, summed over the slots
+
+    @property
+    def end(self) -> float:
+        return self.length * self.seconds / self.slots**2
+
+    def is_busy_with(self, group: Group) -> bool:
+        """If not, its end was foretold from tasks of another length."""
+        heads = [next(iter(each.assigned.values())).group for each in self.workers]
+        return 2 * heads.count(group) >= len(heads)
+
+
+class Tails:
+    def __init__(
+        self, cluster: Cluster, shares: Shares, backlogs: Backlogs, stealing: Stealing
+    ) -> None:
+        self._cluster = cluster
+        self._shares = shares
+        self._backlogs = backlogs
+        self._stealing = stealing
+        stealing.is_kept = self.keeps
+        self._helped: set[Task] = set()
+        self._unlinked: set[Group] = set()  # whose inputs take longer to copy than to make
+        self._helpers: dict[Worker, None] = {}
+        self._parts: dict[Result, tuple[Task, Worker]] = {}  # being made for that task, there
+        self.groups: set[Group] = set()  # whose results it was worth making in the last cycle
+        self._hosts: dict[Result, set[str]] = {}  # that have these inputs, in this cycle
+        self._late_since: dict[str, float] = {}  # by machine, until help begins
+        self._rests_until = 0.0
+
+    def cycle(self, maker: Maker) -> None:
+        cluster, backlogs = self._cluster, self._backlogs
+        for part, (_, helper) in list(self._parts.items()):
+            if helper.alive and part.key in helper.strays:
+                backlogs.idle.pop(helper, None)
+            else:
+                self.hand_over(part)
+        if cluster.now < self._rests_until:
+            return
+        earlier, self.groups, self._unlinked = self.groups, set(), set()
+        if len(cluster.hosts) > 1 and not self._shares.contested and (machines := self._foretell()):
+            ends = [0.0] * (len(cluster.hosts) - len(machines)) + [each.end for each in machines]
+            late = self._late(maker, machines, ends, earlier)
+            usual = median_low(ends)
+            self._help(maker, late, [each for each in machines if each.end <= usual])
+            self._hosts = {}
+        if not self.groups:
+            self._helpers = {}
+            self._rests_until = cluster.now + REST_SECONDS_A_WORKER * len(cluster.workers)
+
+    def keeps(self, task: Task) -> bool:
+        """Whether it is not to be moved over a link, as its input will be made again sooner."""
+        return task in self._helped or task.group in self._unlinked
+
+    def hand_over(self, part: Result) -> None:
+        """Its run is over. If that has made a copy, its task moves there, unless it has begun."""
+        if part not in self._parts:
+            return
+        (task, helper), backlogs = self._parts.pop(part), self._backlogs
+        self._helped.discard(task)
+        if not helper.open:
+            return
+        backlogs.changed[helper] = None
+        if part.key not in helper.held or (victim := task.worker) is None or victim is helper:
+            return
+        if task.key in victim.assigned:
+            if (ahead := list(victim.assigned).index(task.key)) >= victim.slots:
+                self._stealing.recall(task, ahead, victim, helper)
+        elif task.state == QUEUED and may_move(self._cluster, task, victim, helper):
+            backlogs.add(task, self._shares.of(task), helper, hurried=True)
+
+    def _foretell(self) -> list[_Machine]:
+        """The machines that have backlogs, earliest first. A worker's pace follows its last few
+        tasks, and its present one counts once it is overdue."""
+        now, backlogs, machines = self._cluster.now, self._backlogs, dict[str, _Machine]()
+        for worker in backlogs.long:
+            task = next(iter(worker.assigned.values()), None)
+            if task is None or task.group.report.runs < LEAST_TIMED:
+                continue
+            if (machine := machines.get(worker.host)) is None:
+                machine = machines[worker.host] = _Machine(worker.host)
+            machine.workers.append(worker)
+            machine.length += backlogs[worker].queued_and_sent
+            machine.slots += worker.slots
+            seconds = max(task.group.seconds * worker.pace, now - worker.busy_since)
+            machine.seconds += seconds * worker.slots
+        for task, _ in self._parts.values():
+            if task.worker and (machine := machines.get(task.worker.host)):
+                machine.length -= 1
+        return sorted(machines.values(), key=attrgetter("end"))
+
+    def _late(
+        self, maker: Maker, machines: list[_Machine], ends: list[float], begun: set[Group]
+    ) -> list[_Machine]:
+        """Those that are worth helping. Has the hot inputs made that this will take."""
+        cluster, late = self._cluster, list[_Machine]()
+        earlier, self._late_since = self._late_since, {}
+        usual, first = median_low(ends), ends[0]
+        times = [each.seconds / each.slots for each in machines]
+        earliest = next(iter(self._backlogs.idle), machines[0].workers[0])
+        for machine in machines[: -MOST_LATE - 1 : -1]:
+            if (end := machine.end) <= usual:
+                break
+            task, part = next(self._far_end(machine), (None, None))
+            if task is None or part is None or not machine.is_busy_with(task.group):
+                continue
+            if (delay := maker.delay(part)) is None:
+                continue
+            copying = self._supplying(part, None)
+            if part.group not in begun:
+                carried = end * LINK_SHARE * cluster.network_rate / part.size  # tasks
+                levelled = end * (1 - carried / machine.length)
+                soonest = max(usual, delay + copying + part.group.seconds)
+                is_early = first > delay + 2 * copying + LEAD_SECONDS
+                if is_early or levelled < LATE_TIMES * soonest + LATE_SECONDS:
+                    continue
+                report = task.group.report
+                others = [report.seconds / report.runs] * (len(ends) - len(machines))
+                if machine.seconds < SLOWER * machine.slots * median_low(times + others):
+                    continue
+                since = self._late_since[machine.host] = earlier.get(machine.host, cluster.now)
+                if cluster.now < since + STEADY_SECONDS:
+                    continue
+            self.groups.add(part.group)
+            if not maker.prepare(part, earliest):
+                continue
+            if maker.is_proven(part.group):
+                late.append(machine)
+                if part.group.seconds * LINK_SHARE * cluster.network_rate < part.size:
+                    self._unlinked.add(task.group)
+            else:
+                self._try_one(maker, machine)
+        return late
+
+    def _far_end(self, machine: _Machine) -> Iterator[tuple[Task, Result]]:
+        """The tasks that it would run last and nobody helps yet, each with its one large input."""
+        backlogs = self._backlogs
+        queues = [queue for each in machine.workers for queue in backlogs[each].queues.values()]
+        rows = [queue.last(4 * SAMPLE) for queue in queues]
+        for depth in range(max(map(len, rows), default=0), 0, -1):
+            for task in (row[-depth] for row in rows if len(row) >= depth):
+                if task not in self._helped:
+                    if (part := _only_large_input(task)) is None:
+                        return
+                    yield task, part
+
+    def _try_one(self, maker: Maker, machine: _Machine) -> None:
+        """A group's first run goes where its inputs are, busy or not, so as to be judged soon."""
+        task, part = next(self._far_end(machine))
+        holders = (w for dep in part.task.deps for w in islice(dep.holders or (), SAMPLE))
+        others = chain(holders, islice(self._backlogs.idle, SAMPLE), self._backlogs.sample())
+        able = (each for each in others if self._may_help(each, task, part))
+        if helper := min(able, key=lambda w: missing_bytes(part.task.deps, w), default=None):
+            self._begin(maker, task, part, helper)
+
+    def _help(self, maker: Maker, late: list[_Machine], early: list[_Machine]) -> None:
+        """Each helper in turn takes the last task of the machine that would end last."""
+        backlogs, rate = self._backlogs, self._cluster.network_rate
+        queue = [(-each.end, at, each, self._far_end(each)) for at, each in enumerate(late)]
+        heapify(queue)
+        begun = Counter(helper for _, helper in self._parts.values())
+        for helper, floor in islice(self._free(early, begun), MOST_TRIED) if late else ():
+            while queue and (found := next(queue[0][3], None)) is None:
+                heappop(queue)
+            if not (queue and found):
+                return
+            (_, at, machine, tasks), (task, part) = heappop(queue), found
+            both = (part.group.seconds + task.group.seconds) * helper.pace
+            own = backlogs[helper].queued_and_sent * task.group.seconds * helper.pace
+            copying = (missing_bytes(task.deps, helper) - part.size) / rate
+            copying += self._supplying(part, helper.host)
+            free = max((own + begun[helper] * both) / helper.slots, copying, floor)
+            if not (free + both < machine.end and self._may_help(helper, task, part)):
+                tasks = chain([found], tasks)
+            elif self._begin(maker, task, part, helper):
+                machine.length -= 1
+                begun[helper] += 1
+            heappush(queue, (-machine.end, at, machine, tasks))
+
+    def _free(
+        self, early: list[_Machine], begun: Counter[Worker]
+    ) -> Iterator[tuple[Worker, float]]:
+        """First those that are running out of work, each as often as it takes a run. Then the early
+        machines' workers, which take one only for a task that is sure to be later than they are."""
+        backlogs = self._backlogs
+        self._helpers = {each: None for each in self._helpers if each.open}
+        workers = list(self._helpers | backlogs.idle)  # the former have the hot inputs
+        while workers := [
+            w for w in workers if backlogs[w].queued_and_sent + begun[w] < RUNS_A_SLOT * w.slots
+        ]:
+            before = begun.copy()
+            yield from ((each, 0.0) for each in workers)
+            workers = [each for each in workers if begun[each] > before[each]]
+        for machine in early:
+            yield from ((w, early[-1].end) for w in machine.workers if begun[w] < w.slots)
+
+    def _supplying(self, part: Result, host: str | None) -> float:
+        """Seconds to copy its inputs to this machine, or to one that has none of them."""
+        for dep in part.task.deps:
+            if dep not in self._hosts:
+                self._hosts[dep] = {each.host for each in dep.holders or ()}
+        absent = (each for each in part.task.deps if host not in self._hosts[each])
+        return sum(each.size for each in absent) / self._cluster.network_rate
+
+    def _may_help(self, helper: Worker, task: Task, part: Result) -> bool:
+        cluster, backlogs, victim = self._cluster, self._backlogs, task.worker
+        is_fit = helper.open and not helper.spared and helper in backlogs.pool.workers
+        if victim is None or not is_fit or helper in backlogs.express:
+            return False
+        is_far = all(each.host != helper.host for each in part.holders or ())
+        return is_far and all(may_move(cluster, e, victim, helper) for e in (task, part.task))
+
+    def _begin(self, maker: Maker, task: Task, part: Result, helper: Worker) -> bool:
+        if has_begun := maker.start(part, helper):
+            self._parts[part], self._helpers[helper] = (task, helper), None
+            self._helped.add(task)
+            self._backlogs.idle.pop(helper, None)
+        return has_begun
+
+
+def _only_large_input(task: Task) -> Result | None:
+    if has_team(task) or task.degree > SAMPLE:
+        return None
+    large = [dep for dep in task.deps if not dep.hot and dep.size > NEGLIGIBLE_INPUT]
+    return large[0] if len(large) == 1 else None
