@@ -169,7 +169,9 @@ class Engine:
         self.last_work = LastWork(cluster, placement)
         self.reservations.is_last_work = self.last_work.takes
         self.orders.is_awaited = self.last_work.is_awaited
-        self.second_runs = SecondRuns(cluster, states, lifecycle, failures, generations, saving)
+        self.second_runs = SecondRuns(
+            cluster, states, lifecycle, failures, generations, saving, placement
+        )
         self.second_runs.say = self.printing.say
         self.retries = Retries(cluster, states, lifecycle, failures, checkpoints)
         self.outcomes = outcomes = Outcomes(

@@ -175,7 +175,7 @@ class Outcomes:
         if `SecondRuns.accepts` it. Its copy is then put on record, and its task finishes."""
         cluster, key = self._cluster, done.key
         former = cluster.result(key)
-        if former and former.checksum and self.undoing.puts_off(former.task, worker, done):
+        if former and former.checksum and self._puts_off(former.task, worker, done):
             return
         if (task := self._states.strays.reported(worker, key, done.run)) is None:
             return self._done_unasked(worker, done)
@@ -200,6 +200,11 @@ class Outcomes:
             drop_stranded(self._arbiter, result)
         if result.watched:
             self._saving.changed[task.group.session] = result
+
+    def _puts_off(self, task: Task, worker: Worker, done: link.Done) -> bool:
+        """Nothing is undone for an optional run."""
+        is_optional = self._second_runs.spares.is_optional(task)
+        return not is_optional and self.undoing.puts_off(task, worker, done)
 
     def _accepts(self, task: Task, worker: Worker, done: link.Done) -> bool:
         """Whether a result counts. If not, its task has been dealt with."""
@@ -253,6 +258,7 @@ class Outcomes:
         self._draws.heard_late([(done.key, done.drew)] if done.drew else [])
         self._keeping.note_missed([done])
         self._claims.made(worker, done)
+        self._second_runs.spares.finished(worker, done)
         self._keeping.catch_up()
 
     def erred(self, worker: Worker, erred: link.Erred) -> None:
@@ -275,6 +281,8 @@ class Outcomes:
             self._blame(task, worker, erred.failure, erred.had_effect)
 
     def _blame(self, task: Task, worker: Worker, failure: Failure, is_final: bool = False) -> None:
+        if self._second_runs.spares.abandons(task):
+            return
         if failure.cause in (Cause.RAISED, Cause.CRASHED):
             self.failed_on(task, worker, failure)
         if not is_final and self._may_retry(task, worker, failure):

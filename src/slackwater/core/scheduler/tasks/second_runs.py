@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable
 
 from slackwater.core.scheduler.base import chores
+from slackwater.core.scheduler.placement import Placements
 from slackwater.core.scheduler.placement.constraints import is_alike
 from slackwater.core.scheduler.tasks.absences import THE_STORE
 from slackwater.core.scheduler.tasks.descent import is_for_its_only_taker, too_late
@@ -15,6 +16,7 @@ from slackwater.core.scheduler.tasks.offspring import Offspring
 from slackwater.core.scheduler.tasks.rescue import calls_off
 from slackwater.core.scheduler.tasks.restored import Restored
 from slackwater.core.scheduler.tasks.saving import Saving
+from slackwater.core.scheduler.tasks.spare_runs import SpareRuns
 from slackwater.core.scheduler.tasks.traces import fence_of, fenced_submitter, sends
 from slackwater.core.scheduler.tasks.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
@@ -46,6 +48,7 @@ class SecondRuns:
         failures: Failures,
         generations: Generations,
         saving: Saving,
+        placements: Placements,
     ) -> None:
         self._cluster = cluster
         self._states = states
@@ -57,11 +60,13 @@ class SecondRuns:
         self._warnings: dict[Group, int] = {}
         self.restored = Restored(cluster, states.waits)
         self.offspring = Offspring(cluster, states, lifecycle)
+        self.spares = SpareRuns(cluster, states, lifecycle, placements)
         self._unreviewed: list[int] = []
 
     def cycle(self) -> None:
         """A task that may not run again needs no free slot to be told so."""
         cluster = self._cluster
+        self.spares.cycle()
         self._warnings = {group: count for group, count in self._warnings.items() if group.active}
         self._unreviewed = keys = self._unreviewed or [*cluster.begun, *cluster.remaking]
         some = [keys.pop() for _ in keys[: chores.TASKS_AT_ONCE]]
@@ -144,6 +149,9 @@ class SecondRuns:
         differs = done.checksum != task.result.checksum
         if differs and self._reruns.has_original(task) and not wrote:
             self._states.finish(task)
+            return False
+        is_other = differs and not self._generations.is_equal(task.result, done.meaning)
+        if is_other and self.spares.abandons(task):
             return False
         return self._generations.accept(task, done.checksum, done.meaning, wrote)
 
