@@ -1,4 +1,4 @@
-"""When a result that a worker holds may be made again, by journal/sick-machines.md."""
+"""When a result that a worker holds may be made again, by the manual's rules for sick machines."""
 
 from __future__ import annotations
 
@@ -18,7 +18,7 @@ RECENT_SECONDS = 4.0  # 5 in the docs, less a report's and a review's delay in d
 OVERDUE = 4.0  # 5 s in the docs, less a task's way to its worker
 QUEUED_SECONDS = 10.0  # from the decision until the task is sent
 UNSEEN_SECONDS = 2.0  # from a verdict until `status` has been read
-STARVED_SECONDS = 18.0  # 20 in the docs, less the counts in which the fault began
+STARVED_SECONDS = 7.0  # 8 in the docs, less the count in which the fault began
 MISMEASURED = 2  # times by which a machine may send less than its fault allows
 
 
@@ -46,6 +46,8 @@ class Stranded:
         # When each machine last met a rule: for a disk, for its link or disk in an exchange.
         self._sick_disk = defaultdict[str, float](lambda: -math.inf)
         self._held_up = defaultdict[str, float](lambda: -math.inf)
+        self._given_up = defaultdict[str, float](lambda: -math.inf)  # and for all that it holds
+        self._fetching: dict[tuple[Link, int], str] = {}  # from which machine
         self._timed_sick = defaultdict[str, float](lambda: -math.inf)  # however little is on it
         self._sent = defaultdict[Link, set[int]](set)  # its unfinished tasks
         self._busy_since: dict[Link, float] = {}
@@ -57,6 +59,7 @@ class Stranded:
     def stored(self, link: Link, result: workers.Held | workers.Done | workers.Fetched) -> None:
         self._held[link].add(key := result.key)
         self._on_disk[link].discard(key)
+        self._fetching.pop((link, key), None)
         if isinstance(result, workers.Held) and result.on_disk:
             self._on_disk[link].add(key)
         if isinstance(result, workers.Done) and key in self._remaking:
@@ -97,9 +100,15 @@ class Stranded:
                 for each in self._rates:  # it may be another's rate that shows one to be slow
                     if each.ended > said.at:
                         self._judge_disk(each, said.at)
-            case workers.Awaited():
-                for host in {address.rpartition(":")[0] for address in message.senders}:
+                for host in {h for (reader, _), h in self._fetching.items() if reader is link}:
                     self._judge_sender(host, said.at)
+            case workers.Source():
+                self._fetching[link, message.key] = _host(message.address or "")
+            case workers.Awaited():
+                for host in set(map(_host, message.senders + message.relayed)):
+                    self._judge_sender(host, said.at)
+                if message.relayed:
+                    self._judge_relayed(set(map(_host, message.relayed)), said.at)
 
     def may_run_again(self, key: int, holder: Link, order: Said) -> bool:
         """Of a result with no other copy. If so, the record allows one more run of it."""
@@ -113,7 +122,11 @@ class Stranded:
         by_exchange = self._held_up[host] > lately and any(
             each in self._blocks or each in on_disk for each in _reach(key, self._users)
         )
-        if not (by_disk or by_exchange) or (order.link.scheduler, key) in self._remade:
+        by_verdict = self._given_up[host] > lately
+        if (
+            not (by_disk or by_exchange or by_verdict)
+            or (order.link.scheduler, key) in self._remade
+        ):
             return False
         if key not in self._remaking:  # a task may be sent to one worker after another
             self._remaking.add(key)
@@ -158,14 +171,21 @@ class Stranded:
 
     def _judge_sender(self, host: str, now: float) -> None:
         for each in self._faults(host, ["slow-disk", "slow-link"], now):
-            is_timed = self._timed_sick[host] > now - QUEUED_SECONDS
-            if not is_timed and now < each.began + STARVED_SECONDS:
+            held = MISMEASURED * self._bytes(self._on(host, self._held, now))
+            if now >= each.began + STARVED_SECONDS and held > STRANDED_SECONDS * each.fault.rate:
+                self._given_up[host] = now
+            if self._timed_sick[host] <= now - QUEUED_SECONDS:
                 continue
             keys = self._on(host, self._held, now) & self._blocks
             if each.fault.kind == "slow-disk":
                 keys |= self._on(host, self._on_disk, now)
             if MISMEASURED * self._bytes(keys) > STRANDED_SECONDS * each.fault.rate:
                 self._held_up[host] = now
+
+    def _judge_relayed(self, hosts: set[str], now: float) -> None:
+        cuts = (each for each in self._record.injected if each.fault.kind == "cut-peers")
+        if any(each.began + STARVED_SECONDS <= now < each.ended + QUEUED_SECONDS for each in cuts):
+            self._given_up |= dict.fromkeys(hosts, now)
 
     def _faults(
         self, host: str, kinds: list[str], now: float, lapse: float = 0.0
@@ -181,6 +201,10 @@ class Stranded:
 
     def _bytes(self, keys: set[int]) -> int:
         return sum(self._sizes.get(key, 0) for key in keys)
+
+
+def _host(address: str) -> str:
+    return address.rpartition(":")[0]
 
 
 def _reach(key: int, edges: dict[int, list[int]]) -> set[int]:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable
 from heapq import heappop, heappush
+from math import inf
 from typing import Any
 
 Action = Callable[..., object]
@@ -71,6 +72,7 @@ class Pipe:
     def __init__(self, clock: Clock, rate: float) -> None:
         self.rate = rate
         self.slowdowns = [1.0]  # the worst of these factors applies
+        self.well_at = -inf  # when they have all ended, if what is booked speeds up then
         self.carried = 0  # bytes
         self._clock = clock
         self.free_at = 0.0
@@ -79,5 +81,9 @@ class Pipe:
         """Books a transfer, and returns the seconds until it ends."""
         now = self._clock.now
         self.carried += size
-        self.free_at = max(self.free_at, now) + size * max(self.slowdowns) / self.rate
+        start, factor = max(self.free_at, now), max(self.slowdowns)
+        self.free_at = start + size * factor / self.rate
+        if now < self.well_at < self.free_at:
+            recovered = max(start, self.well_at)
+            self.free_at = recovered + (self.free_at - recovered) / factor
         return self.free_at - now

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from math import inf
 from signal import SIGKILL
 from typing import Any
 
@@ -96,6 +97,7 @@ class Faults:
         host = self._world.workers[name].host
         for pipe in host.inward, host.outward:
             pipe.slowdowns.append(factor)
+            pipe.well_at = max(pipe.well_at, self._world.clock.now + (seconds or inf))
             self._begin(f"{name}'s link is slow", seconds, pipe.slowdowns.remove, factor)
 
     def slow_tasks(self, name: str, factor: float, seconds: float | None = None) -> None:

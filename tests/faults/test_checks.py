@@ -292,14 +292,15 @@ def test_a_slow_disk_is_no_excuse_once_a_result_is_no_longer_stranded(since):
         ({"awaited": "host-b:1"}, False),
         ({"rate": 25}, False),
         ({"at": 20}, False),  # it has recovered
-        ({"at": 10}, False),  # a healthy machine may be swamped for as long
-        ({"at": 10, "kind": "slow-disk"}, False),
+        ({"at": 6}, False),  # a healthy machine may be swamped for as long
+        ({"at": 6, "kind": "slow-disk"}, False),
         ({"at": 0, "kind": "slow-disk", "timed": True}, True),
         ({"after": 11}, False),
-        ({"sections": []}, False),  # so it is no block
+        ({"sections": []}, True),
+        ({"at": 0, "kind": "slow-disk", "timed": True, "sections": []}, False),  # so it is no block
     ],
 )
-def test_what_holds_up_an_exchange_may_be_run_again(change, is_allowed):
+def test_what_holds_up_others_may_be_run_again(change, is_allowed):
     story = Sick(change.get("kind", "slow-link"))
     story.fault.fault = replace(story.fault.fault, rate=change.get("rate", 3) * MIB)
     story.client.said[-1].message.tasks[0].sections = change.get("sections", [0])

@@ -68,7 +68,6 @@ def test_a_task_does_not_stay_on_a_machine_that_begins_to_crawl():
     assert_costs_about_a_loss(crawl, lambda: fleet(5, 2), program, 0.4)
 
 
-@bug("table-behind-a-slow-link")
 def test_a_cheap_table_behind_a_slow_link_is_made_again_elsewhere():
     def program(client):
         table = client.task("table", size=48 * MIB, seconds=0.1)

@@ -52,6 +52,7 @@ from slackwater.core.scheduler.workers.probes import Probes
 from slackwater.core.scheduler.workers.reachability import Reachability
 from slackwater.core.scheduler.workers.recording import Recording
 from slackwater.core.scheduler.workers.recovery import Recovery
+from slackwater.core.scheduler.workers.verdicts import Verdicts
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Facts
 from slackwater.core.state.notes import note_seen, note_timed
@@ -163,6 +164,8 @@ class Engine:
             cluster, self.quota, capacity.held_back, placement.idle_slots, members.silence
         )
         self.reachability = Reachability(cluster, lifecycle, members, transfers, arbiter)
+        self.verdicts = Verdicts(cluster, lifecycle, members, self.reachability)
+        members.charge = self.verdicts.lost
         self.orders = Orders(
             cluster, arbiter, bequests, members, failures.absences.larger_worker, storing
         )
@@ -225,7 +228,7 @@ class Engine:
             Unserved: storing.unserved,
             workers.Health: members.heartbeat,
             Spent: self.accounts.spent,
-            workers.Awaited: members.heard_of,
+            workers.Awaited: self.verdicts.heard,
             SectionSizes: self.exchanges.measured,
             Stalled: self.exchanges.stalled,
             GetByPost: (post := PostOffice(cluster)).asked,
@@ -274,6 +277,7 @@ class Engine:
             self.keeping.keep_accepted()  # in the same write as their checksums
             yield
         self.membership.join(worker, hello)
+        self.verdicts.joined(worker)
         self.leases.joined(worker, hello)
         self.keeping.catch_up()
         for key, checksum in hello.set_aside:
@@ -309,6 +313,8 @@ class Engine:
         self.arbiter.answered(worker, end.key)
 
     def _locate(self, worker: Worker, locate: workers.Locate) -> None:
+        if locate.lagging:
+            self.verdicts.holdups.lagged(worker, locate.key)
         if not (
             self.bequests.locate(worker, locate)
             or self.reachability.gives_up(worker, locate)
@@ -390,6 +396,7 @@ class Engine:
         self.failures.tick(self.membership.listening - before)
         for task in self.reservations.tick():
             self.states.wait_again(task)
+        self.verdicts.tick()
         self.reachability.tick()
         self.exchanges.tick()
         self.generations.tick()

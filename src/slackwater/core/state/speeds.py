@@ -8,11 +8,11 @@ journal/sick-machines.md has the reasons for these numbers.
 from __future__ import annotations
 
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Iterable
 from heapq import nlargest
 from itertools import islice
 from math import inf, sqrt
-from statistics import fmean, median, median_high, median_low
+from statistics import median, median_high, median_low
 from typing import Protocol
 
 from slackwater.core.state.records import Group, Job, Slowness, Worker
@@ -24,14 +24,7 @@ SLOW_TASKS, SLOW_DISK, SLOW_LINK = 3.5, 12.0, 8.0
 LAGGING = 1.5  # too little for a verdict, but enough to go last among free workers
 LAGGING_DISK = 4.0  # likewise, but enough to pass on the tasks that would outrun that disk
 LAGGING_LINK = 5.5  # and for a link. A mistake costs its share of exchanges, so needs 8 machines
-# A machine sends slowly if for so many counts it sends that much less than most have, while a third
-# of the workers wait for it, or so many, and far more than wait for others. Few machines are sick.
-STRAINED_COUNTS, SLOW_SENDER, SLOWEST = 2, 5.0, 100.0
-# A healthy machine that is swamped sends as little for some seconds. So tasks run twice because of
-# a sender only once that has lasted, or sooner if it sends this much less.
-STRAINED_SECONDS, STARVED, STARVED_SECONDS = 60.0, 16.0, 20.0
-ALWAYS_READING = 0.6  # of the time, on average over its workers
-MOST_WITNESSES, STANDING_OUT, ONE_SICK_IN = 128, 3, 8
+ONE_SICK_IN = 8  # machines, at most
 # A disk that moves this share of what most have managed is only busy, however long a write takes.
 DELIVERING, DELIVERY_SECONDS = 1 / 4, 1.0
 RECENT_SECONDS = 5.0  # before a machine's latest disk rate, in which its others are as good
@@ -126,66 +119,6 @@ class _Deliveries:
         return True
 
 
-class _Senders:
-    """The machines that send little, though an exchange's readers all wait for them.
-
-    Everyone waits for the slowest link, so no reader's own rate shows whose it is. And requests
-    pile up at the slowest even if it is only a little slower, so their times prove nothing.
-    """
-
-    def __init__(self) -> None:
-        self.readers: defaultdict[str, set[Worker]] = defaultdict(set)  # that wait, by machine
-        self.sent = _Deliveries(lambda health: health.sent)
-        self._reading = _Deliveries(lambda health: health.reading)
-        self.by_disk: set[str] = set()  # those that send little since they are always reading
-        self.waited: dict[str, float] = {}  # about how many seconds each has held them up
-        self.starved: dict[str, float] = {}  # those of them in which it sent next to nothing
-        self._strained: dict[str, list[float]] = {}  # what each sent, in counts that ran on
-        self._verdicts: dict[str, tuple[float, float]] = {}  # times as slow, and when
-
-    def slow_machines(
-        self, workers: Collection[Worker], slow_disks: Collection[str], now: float
-    ) -> dict[str, float]:
-        """Any wait for the `slow_disks` counts. They need not stand out, as there may be many."""
-        if self.sent.count(workers, now):
-            self._reading.count(workers, now)
-            awaited = [host for host in slow_disks if host in self.readers]
-            self._judge(workers, now)
-            self.waited = _counted_on(self.waited, [*self._strained, *awaited])
-        self._verdicts = {h: each for h, each in self._verdicts.items() if _stands(*each, now)}
-        self.by_disk &= self._verdicts.keys()
-        return {host: times for host, (times, _) in self._verdicts.items()}
-
-    def _judge(self, workers: Collection[Worker], now: float) -> None:
-        lately, typical = self.sent.lately, self.sent.typical
-        few = -(-len(lately) // ONE_SICK_IN)
-        ranked = sorted(self.readers.items(), key=lambda each: -len(each[1]))
-        usual = len(ranked[few][1]) if len(ranked) > few else 0
-        least = max(min(len(workers) // 3, MOST_WITNESSES), STANDING_OUT * usual, 2)
-        self._strained = {
-            host: [*self._strained.get(host, []), rate][-STRAINED_COUNTS:]
-            for host, readers in ranked[:few]
-            if len(readers) >= least and (rate := lately.get(host, inf)) * SLOW_SENDER < typical
-        }
-        self.readers.clear()
-        starving = (h for h, rates in self._strained.items() if fmean(rates) * STARVED < typical)
-        self.starved = _counted_on(self.starved, starving)
-        for host, rates in self._strained.items():
-            has_place = host in self._verdicts or len(self._verdicts) < few
-            if has_place and len(rates) == STRAINED_COUNTS:
-                self._verdicts[host] = typical / max(fmean(rates), typical / SLOWEST), now
-                if self._reading.lately[host] >= ALWAYS_READING * sum(
-                    w.host == host for w in workers
-                ):
-                    self.by_disk.add(host)
-
-
-def _counted_on(seconds: dict[str, float], hosts: Iterable[str]) -> dict[str, float]:
-    """These machines' times grow, and the others' fade."""
-    fading = {host: each / 2 for host, each in seconds.items() if each > 1}
-    return fading | {host: seconds.get(host, 0.0) + DELIVERY_SECONDS for host in hosts}
-
-
 class Speeds:
     """Keeps `Worker.slow` and `Worker.spared`."""
 
@@ -200,7 +133,7 @@ class Speeds:
         self._disk_rates = _DiskRates()
         self._deliveries = _Deliveries(lambda health: health.spilled + health.read_back)
         self._poor_disks: set[str] = set()
-        self._senders = _Senders()
+        self._senders: dict[str, tuple[float, float, bool]] = {}  # see `sends_slowly`, with when
         self._suspects: dict[Worker, Group] = {}  # by one task of that group, and nothing else
         self._typical = 1.0  # of workers' paces
         self._reviewed = 0.0, 0  # when, and after how many tasks
@@ -254,29 +187,23 @@ class Speeds:
         """This never lapses, since it costs a worker only the tasks that others are free for."""
         return worker.pace >= LAGGING * self._typical
 
-    def awaited(self, senders: list[Worker], reader: Worker) -> None:
-        for sender in senders:
-            self._senders.readers[sender.host].add(reader)
-
-    def waited_for(self, host: str) -> float:
-        """For how many seconds exchanges have now been held up by a machine that sends little."""
-        return self._senders.waited.get(host, 0.0)
-
-    def is_more_than_swamped(self, host: str) -> bool:
-        is_starved = self._senders.starved.get(host, 0.0) >= STARVED_SECONDS
-        return is_starved or self.waited_for(host) >= STRAINED_SECONDS
+    def sends_slowly(self, host: str, times: float, by_disk: bool) -> None:
+        """Everyone waits for the slowest link, so no reader's own rate shows whose it is."""
+        senders = self._senders
+        if host in senders or len(senders) * ONE_SICK_IN < len(self._deliveries.lately):
+            senders[host] = times, self._cluster.now, by_disk or senders.get(host, (0, 0, False))[2]
 
     @property
-    def best_link(self) -> float:
-        """The most bytes a second that a usual machine has sent, or 0."""
-        return self._senders.sent.typical
+    def usual_link(self) -> float:
+        """Bytes a second of one fetch from another machine, or 0."""
+        return self._links.typical
 
     def review(self) -> None:
         """Called once a policy cycle. It looks at no worker of an idle, healthy cluster."""
         cluster, now = self._cluster, self._cluster.now
         self._acquit()
         when, finished = self._reviewed
-        is_idle = finished == cluster.totals.tasks_finished and not self._senders.readers
+        is_idle = finished == cluster.totals.tasks_finished and not self._senders
         if now - when < REVIEW_SECONDS:
             return
         # At a barrier nothing finishes, as the last tasks may be waiting for this verdict.
@@ -294,8 +221,9 @@ class Speeds:
         self.timed_disks = {
             h: n for h, n in disks.items() if n >= SLOW_DISK and h in self._poor_disks
         }
-        senders = self._senders.slow_machines(workers, self.timed_disks, now)
-        disks = {host: senders[host] for host in self._senders.by_disk} | self.timed_disks
+        self._senders = {h: each for h, each in self._senders.items() if _stands(*each[:2], now)}
+        senders = {host: times for host, (times, *_) in self._senders.items()}
+        disks = {h: senders[h] for h in senders if self._senders[h][2]} | self.timed_disks
         links = self._links.slow_machines(fetched, now)
         worst = nlargest(len(deliveries.lately) // ONE_SICK_IN, links, key=links.__getitem__)
         self._lagging_links = {host: links[host] for host in worst}

@@ -10,7 +10,7 @@ marked, or whose result is small. It still takes far more proof than a verdict t
 from __future__ import annotations
 
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from functools import partial
 from itertools import islice
 from math import inf
@@ -28,6 +28,7 @@ from slackwater.core.scheduler.placement.tuning import (
 from slackwater.core.scheduler.tasks.lifecycle import Lifecycle
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import RUNNING, Group, Result, Task, Worker
+from slackwater.protocol.workers import Source
 
 
 def remake_inputs(cluster: Cluster, lifecycle: Lifecycle, task: Task) -> None:
@@ -48,7 +49,6 @@ def remake_awaited(cluster: Cluster, lifecycle: Lifecycle) -> None:
                 _remake_for_sent(cluster, lifecycle, worker)
             if worker.incoming and cluster.now - worker.busy_since > QUEUED_SECONDS:
                 _recall_from_old_fetches(cluster, worker)
-    _remake_for_exchanges(cluster, lifecycle)
 
 
 def _remake_for_sent(cluster: Cluster, lifecycle: Lifecycle, worker: Worker) -> None:
@@ -74,33 +74,83 @@ def _recall_from_old_fetches(cluster: Cluster, worker: Worker) -> None:
     for task in list(islice(worker.assigned.values(), worker.slots)):
         remade = (e for e in task.deps if e.ready and cluster.steered.get(e.key) == [])
         senders = filter(None, (worker.incoming.get(each.key) for each in remade))
-        if not task.reserves and any(_has_sick_disk(cluster, each) for each in senders):
+        if not task.reserves and any(has_sick_disk(cluster, each.host) for each in senders):
             cluster.recall(worker, [task.key])
 
 
-def _remake_for_exchanges(cluster: Cluster, lifecycle: Lifecycle) -> None:
-    """Remakes the blocks on a machine that holds up an exchange, and what is on its slow disk.
+def remake_stranded(
+    cluster: Cluster,
+    lifecycle: Lifecycle,
+    tried: dict[Worker, set[int]],
+    rate: float,
+    budget: float,
+    is_disk: bool,
+) -> bool:
+    """Remakes the needed results that only one machine has, group by group, if that takes less
+    than `budget` seconds of one slot, and is sooner than getting them from there at this `rate`.
 
-    That is cheap while the exchange lasts, and all the other slots share it. It may take no longer
-    than they have waited already, in case the machine is about to recover.
+    `tried` has each of its workers, with the keys that this has been done for. If only its disk is
+    sick, that is done once an exchange waits for it, and the rest of its memory is left alone.
     """
-    speeds = cluster.speeds
-    stranded: defaultdict[tuple[str, Task | None], list[Result]] = defaultdict(list)
-    seconds: defaultdict[tuple[str, Task | None], float] = defaultdict(float)
-    for holder in (each for each in speeds.slow if _holds_up_exchange(cluster, each)):
-        rate = speeds.best_link / max(holder.slow or (1,))
-        for result in filter(partial(_sick_holder, cluster), holder.held.values()):
-            user = next((t for t in result.dependents or () if t.exchange and t.needed), None)
-            if user or (result.refs and holder.has_on_slow_disk(result)):
-                stranded[holder.host, user].append(result)
-                seconds[holder.host, user] += result.size / rate
-    for (host, user), results in stranded.items():
-        left = fmean(bool(each.refs) for each in user.results) if user else 1.0
-        if (reading := left * seconds[host, user]) > LEAST_STRANDED_SECONDS:
-            budget = min(reading, speeds.waited_for(host)) * cluster.slots
-            if _remake(cluster, lifecycle, [each for each in results if each.ready], budget, None):
-                for worker in cluster.find_workers([host]):  # whose own gathering is as slow
-                    cluster.recall(worker, list(worker.assigned))
+
+    def holder_of(result: Result) -> Worker | None:
+        holders = result.holders or ()
+        if not result.ready or result.is_at_scheduler or cluster.objects.of(result):
+            return None
+        if not all(each in tried or each.unreachable for each in holders):
+            return None
+        return next((w for w in holders if w in tried and result.key not in tried[w]), None)
+
+    groups, sizes = defaultdict[Group, list[Result]](list), defaultdict[Group, float](float)
+    for worker in tried:
+        for result in worker.held.values():
+            if not (result.refs and holder_of(result) is worker):
+                continue
+            is_slow = not is_disk or _open_exchange(result) or worker.has_on_slow_disk(result)
+            if is_slow and _is_plain(cluster, result.task):
+                groups[result.group].append(result)
+                sizes[result.group] += result.size
+    is_due = not is_disk or any(_open_exchange(each[0]) for each in groups.values())
+    if not is_due or sum(sizes.values()) <= LEAST_STRANDED_SECONDS * rate:
+        groups.clear()
+    remade = False
+    for group, results in groups.items():
+        reading = sizes[group] * _share_unread(results[0]) / max(rate, 1.0)
+        ready = [each for each in results if each.ready and group.seconds < reading]
+        for result in _stranded(
+            cluster, ready, min(budget, reading * cluster.slots), None, holder_of
+        ):
+            for holder in tried.keys() & (result.holders or ()):
+                tried[holder].add(result.key)
+            _remake_one(cluster, lifecycle, result)
+            remade = True
+    _call_off_fetches(cluster, tried)
+    return remade
+
+
+def _open_exchange(block: Result) -> Task | None:
+    return next((each for each in block.dependents or () if each.exchange and each.needed), None)
+
+
+def _share_unread(result: Result) -> float:
+    user = _open_exchange(result)
+    return fmean(bool(each.refs) for each in user.results) if user else 1.0
+
+
+def _call_off_fetches(cluster: Cluster, sick: Container[Worker]) -> None:
+    """Of results that are being made again, or that a sound worker has by now."""
+    for reader in [each for each in cluster.workers.values() if each.incoming]:
+        keys = [key for key, sender in reader.incoming.items() if sender in sick]
+        needless = {
+            each
+            for each in cluster.results(keys)
+            if not each.ready or any(w not in sick and w.open for w in each.holders or ())
+        }
+        for result in needless:
+            cluster.tell(reader, Source(result.key, None))
+        waiting = (t for t in reader.assigned.values() if not needless.isdisjoint(t.deps))
+        if needless and (keys := [each.key for each in waiting if not each.reserves]):
+            cluster.recall(reader, keys)
 
 
 def remake_silent(cluster: Cluster, lifecycle: Lifecycle, blocks: list[Result]) -> None:
@@ -115,7 +165,7 @@ def remake_silent(cluster: Cluster, lifecycle: Lifecycle, blocks: list[Result]) 
     budget = cluster.settings.worker_timeout * cluster.slots
     for some in groups.values():
         ready = [each for each in some if each.ready]
-        for result in _stranded(ready, budget, None, partial(_silent_holder, cluster)):
+        for result in _stranded(cluster, ready, budget, None, partial(_silent_holder, cluster)):
             cluster.hedged[result.key] = holder = next(iter(result.holders or ()))
             cluster.note("recompute", result, holder, "it is silent, and others have been lost")
             lifecycle.remake(result)
@@ -139,32 +189,24 @@ def calls_off(cluster: Cluster, task: Task) -> bool:
 
 
 def drop_stranded(arbiter: Arbiter, result: Result) -> None:
-    for holder in [each for each in result.holders or () if each.slow]:
+    for holder in [each for each in result.holders or () if each.slow or each.unreachable]:
         arbiter.drop(result, holder, "it was made again, as this machine is slow")
 
 
-def _has_sick_disk(cluster: Cluster, worker: Worker) -> bool:
-    return cluster.speeds.timed_disks.get(worker.host, 1.0) >= SICK_DISK
+def has_sick_disk(cluster: Cluster, host: str) -> bool:
+    return cluster.speeds.timed_disks.get(host, 1.0) >= SICK_DISK
 
 
 def _is_on_sick_disk(cluster: Cluster, result: Result, holder: Worker) -> bool:
-    return result.key in holder.on_disk and _has_sick_disk(cluster, holder)
-
-
-def _holds_up_exchange(cluster: Cluster, worker: Worker) -> bool:
-    if not (worker.slow and cluster.speeds.waited_for(worker.host)):
-        return False
-    return _has_sick_disk(cluster, worker) or cluster.speeds.is_more_than_swamped(worker.host)
+    return result.key in holder.on_disk and has_sick_disk(cluster, holder.host)
 
 
 def _sick_holder(cluster: Cluster, result: Result) -> Worker | None:
-    """Its only holder, if others can get it from there only slowly and it has not been remade."""
+    """Its only holder, if it is on a slow disk there and has not been remade."""
     if not result.ready or result.literal or len(result.holders or ()) != 1:
         return None
     holder = next(iter(result.holders or ()))
-    holds_up = holder.slow and holder.slow.link > 1 and _holds_up_exchange(cluster, holder)
-    is_slow = holder.has_on_slow_disk(result) or holds_up
-    return holder if is_slow and result.key not in cluster.steered else None
+    return holder if holder.has_on_slow_disk(result) and result.key not in cluster.steered else None
 
 
 def _silent_holder(cluster: Cluster, result: Result) -> Worker | None:
@@ -178,6 +220,12 @@ def _silent_holder(cluster: Cluster, result: Result) -> Worker | None:
 def _may_have_had_effect(task: Task) -> bool:
     is_small = task.exchange is None and task.result.size <= INLINE_BYTES
     return (task.has_effect or task.is_writer or is_small) and not task.is_repeatable
+
+
+def _is_plain(cluster: Cluster, task: Task) -> bool:
+    """Whether it can run anywhere, and to no other effect."""
+    is_tied = task.result.literal or task.result.stays or task.reserves or tied_to(task)
+    return not (is_tied or task.key in cluster.unique or _may_have_had_effect(task))
 
 
 def would_repeat_effect(result: Result) -> bool:
@@ -195,17 +243,25 @@ def would_repeat_effect(result: Result) -> bool:
 def _remake(
     cluster: Cluster, lifecycle: Lifecycle, results: list[Result], budget: float, most: int | None
 ) -> bool:
-    stranded = _stranded(results, budget, most, partial(_sick_holder, cluster))
+    stranded = _stranded(cluster, results, budget, most, partial(_sick_holder, cluster))
     for result in stranded:
-        reason = "that is sooner than getting it from this machine"
-        cluster.note("recompute", result, _sick_holder(cluster, result), reason)
-        cluster.steered[result.key] = []  # marks it as tried
-        lifecycle.remake(result)
+        _remake_one(cluster, lifecycle, result)
     return bool(stranded) or not results
 
 
+def _remake_one(cluster: Cluster, lifecycle: Lifecycle, result: Result) -> None:
+    reason = "that is sooner than getting it from this machine"
+    cluster.note("recompute", result, next(iter(result.holders or ()), None), reason)
+    cluster.steered.setdefault(result.key, [])  # marks it as tried
+    lifecycle.remake(result)
+
+
 def _stranded(
-    results: list[Result], budget: float, most: int | None, at: Callable[[Result], Worker | None]
+    cluster: Cluster,
+    results: list[Result],
+    budget: float,
+    most: int | None,
+    at: Callable[[Result], Worker | None],
 ) -> list[Result]:
     """These, after what they need of the same machines, which `at` finds. None of them, unless
     making them all takes less than `budget` seconds of plain tasks."""
@@ -214,8 +270,7 @@ def _stranded(
     hosts = {holder.host for each in results for holder in each.holders or ()}
     for task in tasks:  # grows as we go
         budget -= task.group.seconds
-        is_plain = not (task.result.literal or task.reserves or tied_to(task))
-        if budget < 0 or not is_plain or _may_have_had_effect(task) or (most and len(tasks) > most):
+        if budget < 0 or not _is_plain(cluster, task) or (most and len(tasks) > most):
             return []
         for dep in (each for each in task.deps if each.task not in seen):
             seen.add(dep.task)

@@ -31,6 +31,7 @@ from slackwater.protocol.pauses import FULL_OF_TASKS
 from slackwater.protocol.views import LostWorker
 
 SHUN_REASON = "results can't be copied from it, or to it"
+SHARING_SECONDS_A_WORKER = 1e-3  # between two divisions of the disks' room
 OVERDUE_SHARE = 0.2  # of `worker_timeout`; a worker that is silent for so long is passed over
 
 
@@ -42,6 +43,7 @@ class Membership:
     """
 
     lost_with: Callable[[Worker, list[Task]], None]  # see Misfits
+    charge: Callable[[Worker], None]  # see Verdicts
 
     def __init__(
         self,
@@ -94,12 +96,6 @@ class Membership:
             self.hear(worker)
             if worker.alive and not worker.open:
                 self._update_open(worker)
-
-    def heard_of(self, reader: Worker, news: link.Awaited) -> None:
-        """A sender's own heartbeats may be queued behind the bytes that it is sending."""
-        cluster = self._cluster
-        self.hear_all(cluster.find_workers(news.answered))
-        cluster.speeds.awaited(cluster.find_workers(news.senders), reader)
 
     @property
     def hears_workers(self) -> bool:
@@ -219,18 +215,20 @@ class Membership:
             self._cluster.retiring.pop(worker, None)
             self._update_open(worker)
 
-    def shun(self, worker: Worker, reason: str = SHUN_REASON) -> None:
-        """Stops giving work to a worker whose links or tasks fail, for twice as long each time."""
-        if worker.shunned:
-            return
+    def shun(self, worker: Worker, reason: str = SHUN_REASON, until: float | None = None) -> None:
+        """Stops giving work to a worker whose links or tasks fail. Unless that is `until` some
+        time, it lasts twice as long each time."""
         cluster = self._cluster
-        if self._has_stand_in(worker):
-            self._shunned[worker] = cluster.now + SHUN_SECONDS * 2**worker.times_shunned
-            worker.shunned, worker.shunned_for = True, reason
+        if (until is None and worker.shunned) or not self._has_stand_in(worker):
+            return
+        if until is None:
+            until = cluster.now + SHUN_SECONDS * 2**worker.times_shunned
             worker.times_shunned = min(worker.times_shunned + 1, MOST_DOUBLINGS)
-            cluster.note("pause", None, worker, reason)
-            cluster.recall(worker, list(worker.assigned))
-            self._update_open(worker)
+        self._shunned[worker] = max(until, self._shunned.get(worker, until))
+        worker.shunned, worker.shunned_for = True, reason
+        cluster.note("pause", None, worker, reason)
+        cluster.recall(worker, list(worker.assigned))
+        self._update_open(worker)
 
     def _has_stand_in(self, worker: Worker) -> bool:
         alike = self._placement[worker.environment].pool.workers
@@ -342,7 +340,8 @@ class Membership:
         for worker in [w for w, until in self._expected_back.items() if until < cluster.now]:
             del self._expected_back[worker]
             self.leave(worker, "its connection closed")
-        if cluster.now > self._disks_shared_at + HEARTBEAT_SECONDS:
+        rest = max(HEARTBEAT_SECONDS, SHARING_SECONDS_A_WORKER * len(cluster.workers))
+        if cluster.now > self._disks_shared_at + rest:
             self._share_disks()
         if self._shunned:
             self._end_shunning()
@@ -405,6 +404,8 @@ class Membership:
 
     def _write_off(self, worker: Worker, reason: str) -> None:
         """Moves its tasks elsewhere and strikes its copies."""
+        if (worker.held or worker.has_tasks) and not worker.retiring:
+            self.charge(worker)
         if tasks := [*worker.assigned.values(), *worker.seceded.values()]:
             self.lost_with(worker, tasks)
         for task in tasks:

@@ -52,6 +52,7 @@ class Reachability:
         self._failing: dict[Worker, dict[int, _Failing]] = {}
         self._swept: set[Worker] = set()  # all that they hold has been made again once
         self._given_up: set[Worker] = set()
+        self._avoided: dict[Worker, float] = {}  # until when
         self._unfetched: dict[tuple[Worker, int], float] = {}  # since when even relays have failed
         self._holders_suspect_until = cluster.now
 
@@ -105,6 +106,11 @@ class Reachability:
         elif worker in self._given_up and result.ready and not self._cluster.objects.of(result):
             self._fail_readers(result, worker)
 
+    def avoid(self, worker: Worker, until: float) -> None:
+        """Its machine is sick, so a copy is read there only if there is no other."""
+        self._failing.setdefault(worker, {})
+        self._avoided[worker], worker.unreachable = until, True
+
     def awaited(self) -> dict[Worker, list[Result]]:
         """The results that are wanted, and of which no copy can be read."""
         found = {
@@ -123,13 +129,15 @@ class Reachability:
     def tick(self) -> None:
         lately = self._cluster.now - FAILED_RELAY_SECONDS - STALL_SECONDS
         self._unfetched = {each: at for each, at in self._unfetched.items() if _awaits(*each)}
+        now = self._cluster.now
+        self._avoided = {w: until for w, until in self._avoided.items() if until > now and w.alive}
         for worker, copies in list(self._failing.items()):
             for key, failing in list(copies.items()):
                 if (result := worker.held.get(key)) is not None and not result.ready:
                     failing.latest = self._cluster.now  # nobody tries it while it is being made
                 elif result is None or failing.latest < lately:
                     del copies[key]
-            if not (copies or worker.shunned):
+            if not (copies or worker.shunned or worker in self._avoided):
                 del self._failing[worker]
                 self._swept.discard(worker)
                 self._given_up.discard(worker)
