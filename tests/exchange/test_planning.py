@@ -1,4 +1,5 @@
 import itertools
+from collections import Counter
 
 import dask
 import numpy as np
@@ -141,3 +142,20 @@ def test_an_output_that_is_the_next_source_keeps_its_team_at_its_groups_site():
             (site,) = {site for site, _ in places}
             sites.add(site)
     assert sites == set(range(10))
+
+
+@pytest.mark.parametrize(("count", "cluster"), [(900, (160, 20)), (6_000, (2_000, 250))])
+def test_outputs_are_read_evenly_in_their_teams_and_where_a_later_exchange_groups_them(
+    count, cluster
+):
+    grid = grids.grid_for(count, count, lambda: cluster)
+    parts = [
+        task.options.team for task in named(specs(*exchange("x", count, count), cluster), "x'")
+    ]
+    assert len(parts) == count and {total for _, total in parts} == {grid.sites * grid.teams}
+    assert max(Counter(parts).values()) <= -(-count // (grid.sites * grid.teams))
+    places = grid.readers(range(count))
+    assert Counter(each.team for each in places) == Counter(parts)
+    assert all(each.team[0] % grid.teams == at % grid.teams for at, each in enumerate(places))
+    for members, _ in grid.groups(count, 0):
+        assert len({places[at].team[0] // grid.teams for at in members}) == 1

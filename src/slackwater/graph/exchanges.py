@@ -176,14 +176,19 @@ class Plan:
             blocks: Any = *key[:2], Each(range(len(groups))), team
             graph[second] = Meeting(second, steps.meet, within, TaskRef(blocks))
             self.teams[second] = place
-        for each, _ in self._sections(number):
-            output = topology.nodes[each].args[1]
+        outputs = {each: topology.nodes[each].args[1] for each, _ in self._sections(number)}
+        wanted = {n for e in outputs.values() for n in (e.values if type(e) is Each else [e])}
+        of_rows = sorted(wanted.difference(range(count - meeting.kwargs.get("noted", 0), count)))
+        readers = [places[output % teams] for output in range(count)]
+        for output, place in zip(of_rows, grid.readers(of_rows), strict=True):
+            readers[output] = place
+        for each, output in outputs.items():
             team = output % teams
             section = self._section(
                 topology.keys[each], (name, index, "for", team), output // teams
             )
-            if grid.members > 1:  # so that a reader needs only one link to each site
-                self.teams[section.key] = item(places, team)
+            if grid.members > 1:
+                self.teams[section.key] = item(readers, output)
 
     def _section(self, key: Any, meeting: Any, number: Any) -> TaskRef:
         self.graph[key] = Section(key, steps.section, TaskRef(meeting), number)

@@ -6,7 +6,7 @@ pieces by output. A group is made and regrouped at one site, which the scheduler
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from itertools import pairwise
 from math import sqrt
 from typing import NamedTuple
@@ -25,6 +25,7 @@ LEAST_TEAMS = 4
 # A group that outgrows its site's memory is written twice. So it is only as large as brings the
 # second hop's pieces down to one of these.
 PIECES_A_SOURCE, PIECES_OF_THE_LIMIT = 64, 1 / 2
+EVEN_SHARE = 8  # outputs of each team at a site, with which one more makes little difference
 
 
 class Place(NamedTuple):
@@ -33,14 +34,18 @@ class Place(NamedTuple):
     team: Team
     source_group: int = 0
     regroups: bool = False
+    sites: int = 1  # that `team` tells apart, each with as many teams
 
     def then(self, source: Place) -> Place:
         """For one task that takes this output and makes the next exchange's source.
 
         It is in its output's team at its group's site, so both hops use the same links.
         """
-        (team, teams), (site, sites) = self.team, source.team
-        return Place((site * teams + team, sites * teams))
+        return self.at_site(*source.team)
+
+    def at_site(self, site: int, sites: int) -> Place:
+        teams = self.team[1] // self.sites
+        return Place((site * teams + self.team[0] % teams, sites * teams), sites=sites)
 
 
 def grid_for(sources: int, outputs: int, survey: Survey) -> Grid | None:
@@ -63,6 +68,22 @@ class Grid(NamedTuple):
     teams: int  # as many for each member of a site
     sites: int
     members: int = 1  # workers at each site
+
+    def readers(self, outputs: Sequence[int]) -> list[Place]:
+        """Each is read in its team, so that a reader needs only one link to each site.
+
+        Neighbours are read at one site, where a later exchange will group them. But a member of
+        several teams has neighbouring ones, and with few outputs it would get too many of those.
+        """
+        teams = [Place((team, self.teams)) for team in range(self.teams)]
+        if self.teams > self.members and len(outputs) < EVEN_SHARE * self.sites * self.teams:
+            return [teams[each % self.teams] for each in outputs]
+        places: list[Place] = []
+        ends = pairwise(len(outputs) * at // self.sites for at in range(self.sites + 1))
+        for site, (start, stop) in enumerate(ends):
+            there = [each.at_site(site, self.sites) for each in teams]
+            places += (there[each % self.teams] for each in outputs[start:stop])
+        return places
 
     def groups(self, sources: int, taken: int) -> Iterator[tuple[range, Place]]:
         """Each one's sources, and their place. Numbers up to `taken` are other groups'."""
