@@ -114,9 +114,6 @@ def test_one_job_settles_though_it_has_more_sets_of_hot_inputs_than_are_compared
     assert figures.refetched < 0.1 * figures.copied
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/several-hot-tables-are-reloaded.md"
-)
 def test_models_that_do_not_fit_together_are_each_loaded_a_few_times():
     stage = Stage(4)
 

@@ -9,6 +9,7 @@ from itertools import islice
 
 from slackwater.core.scheduler.placement.constraints import may_move
 from slackwater.core.scheduler.placement.estimate import ending
+from slackwater.core.scheduler.placement.grouping import Grouped, Shelf, tables_of
 from slackwater.core.scheduler.placement.pool import Pool
 from slackwater.core.scheduler.placement.queues import Queue
 from slackwater.core.scheduler.placement.shares import Party, Share
@@ -50,6 +51,7 @@ class Backlogs(dict[Worker, Backlog]):
         self.idle: dict[Worker, None] = {}
         self.express: dict[Worker, None] = {}  # never idle: see Express, which sets it
         self._rotation: deque[Worker] = deque()
+        self._shelves: dict[Worker, Shelf] = {}
 
     def __missing__(self, worker: Worker) -> Backlog:
         backlog = self[worker] = Backlog(worker)
@@ -57,7 +59,13 @@ class Backlogs(dict[Worker, Backlog]):
         return backlog
 
     def add(self, task: Task, share: Share, worker: Worker, hurried: bool = False) -> None:
-        self.queue(share, worker).push(task, hurried)
+        queue = self.queue(share, worker)
+        if type(queue) is Queue and (tables := tables_of(task)):
+            shelf = self._shelves.get(worker) or self._shelves.setdefault(worker, Shelf(worker))
+            shelf.note(tables)
+            if shelf.is_crowded:
+                queue = self[worker].queues[share] = Grouped(share, shelf, queue)
+        queue.push(task, hurried)
 
     def queue(self, share: Share, worker: Worker) -> Queue:
         """For a caller that is about to add to it."""
@@ -148,6 +156,10 @@ class Backlogs(dict[Worker, Backlog]):
             self.idle = dict.fromkeys(sorted(emptiest, key=turn))
 
     def tick(self) -> None:
+        for worker, shelf in list(self._shelves.items()):
+            shelf.forget_unwanted()
+            if not (worker.alive and (shelf.known or self[worker].queues)):
+                del self._shelves[worker]
         if len(self) > len(self.pool.workers):
             for worker in [each for each in self if not each.alive]:
                 del self[worker]

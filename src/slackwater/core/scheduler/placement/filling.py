@@ -8,6 +8,7 @@ from slackwater.core.scheduler.placement import locality, tuning
 from slackwater.core.scheduler.placement.awards import Awards
 from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs
 from slackwater.core.scheduler.placement.following import partners
+from slackwater.core.scheduler.placement.grouping import Grouped
 from slackwater.core.scheduler.placement.lanes import Lanes
 from slackwater.core.scheduler.placement.pacing import Pacing, is_large
 from slackwater.core.scheduler.placement.queues import rank
@@ -189,6 +190,13 @@ class Filling:
                 is_untimed = whole_window and is_alone and not group.size
                 if not is_untimed or is_full_by_shares(worker, cluster):
                     return False
+            if type(queue) is Grouped and queue.is_reordering:
+                is_paced = False  # what it would wait for has been set aside
+                if queue.would_change_early:
+                    if from_lanes and lanes.take_at_hand(share, queue.shelf):
+                        continue
+                    if len(worker.assigned) >= worker.slots:
+                        return False  # those may yet make more for the tables that it has
             if worker.spared is not None and (rival := self._relief(task, share, worker, rival)):
                 self._backlogs.add(task, share, rival)
                 continue

@@ -13,6 +13,7 @@ from slackwater.config.limits import LONGEST_RUN
 from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs
 from slackwater.core.scheduler.placement.constraints import avoids
 from slackwater.core.scheduler.placement.estimate import ending, missing_bytes
+from slackwater.core.scheduler.placement.grouping import Shelf
 from slackwater.core.scheduler.placement.pacing import last_use
 from slackwater.core.scheduler.placement.queues import Queue, priority, rank
 from slackwater.core.scheduler.placement.shares import Share, Shares, UserShare
@@ -121,6 +122,14 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
                 break
             self.take_run(choice[0], backlog.worker)
         return share in queues
+
+    def take_at_hand(self, share: Share, shelf: Shelf) -> bool:
+        """Takes a run that needs no other table. False if there is none."""
+        choice = self.choose(share, shelf.worker) if share in self else None
+        if choice is None or group_made(choice[1]) or not shelf.has_at_hand(choice[0].hot):
+            return False
+        self.take_run(choice[0], shelf.worker)
+        return True
 
     def choose(self, share: Share, worker: Worker) -> tuple[Lane, Task] | None:
         """The earliest lane whose inputs are here, or else the one that is shortest of workers."""

@@ -1,0 +1,126 @@
+"""Tables that don't fit on a worker together are each loaded a few times, in any order of work."""
+
+import pytest
+from scenarios.stage import Stage
+
+from simulator import shapes, workloads
+from slackwater.config.limits import MIB
+from slackwater.protocol.clients import Options
+
+PART = MIB // 2
+
+
+def scored(client, tables, parts, seconds=0.02):
+    parts = (client.task("part", size=PART, seconds=0.005) for _ in range(parts))
+    tasks = [client.task("score", [p, each], seconds=seconds) for p in parts for each in tables]
+    yield from shapes.finish(client, tasks)
+
+
+def quickly(client, tables, parts):
+    yield from scored(client, tables, parts, seconds=0.001)
+
+
+def streamed(client, tables, parts):
+    tasks = []
+    for _ in range(parts):
+        part = client.task("part", size=PART)
+        tasks += (new := [client.task("score", [part, each], seconds=0.02) for each in tables])
+        client.submit([part, *new], new)
+        yield from client.sleep(0.002)
+    yield from client.wait(tasks)
+    client.release(tasks)
+
+
+def chained(client, tables, parts):
+    ends = []
+    for _ in range(parts):
+        last = []
+        for at, each in enumerate(tables):
+            last = [client.task(f"join{at}", [*last, each], size=PART, seconds=0.02)]
+        ends += [client.task("sum", last)]
+    yield from shapes.finish(client, ends)
+
+
+def play(work, count, mib, parts=120, workers=3, **settings):
+    stage = Stage(0)
+    for index in range(workers):
+        stage.add_worker(f"w{index}", **settings)
+
+    def program(client):
+        tables = [client.task("table", size=mib * MIB) for _ in range(count)]
+        yield from work(client, (yield from workloads.persist(client, tables)), parts)
+        yield from client.sleep(2.0)
+
+    stage.play(program)
+    return stage
+
+
+def loads(stage, count, mib):
+    """Of each table on each worker."""
+    loaded = stage.totals.bytes_copied + stage.totals.bytes_read_back
+    return loaded / (len(stage.workers) * count * mib * MIB)
+
+
+@pytest.mark.parametrize("work", [scored, quickly, streamed, chained])
+@pytest.mark.parametrize(("count", "mib"), [(2, 120), (7, 40)])
+def test_each_is_loaded_a_few_times(work, count, mib):
+    assert loads(play(work, count, mib), count, mib) < 3
+
+
+@pytest.mark.parametrize("work", [scored, chained])
+def test_likewise_with_no_room_on_disk(work):
+    assert loads(play(work, 7, 40, workers=4, spill_limit=MIB), 7, 40) < 3
+
+
+def test_likewise_if_too_few_tasks_take_them_to_make_them_hot():
+    assert loads(play(chained, 6, 60, parts=24, workers=1), 6, 60) < 3
+
+
+def test_partitions_that_could_not_all_wait_are_taken_in_batches():
+    def work(client, tables, parts):
+        parts = (client.task("part", size=8 * MIB) for _ in range(parts))
+        yield from shapes.finish(
+            client, [client.task("score", [p, t]) for p in parts for t in tables]
+        )
+
+    assert loads(play(work, 7, 40, parts=160, workers=4, spill_limit=MIB), 7, 40) < 10
+
+
+def order_of(work, count, mib):
+    """The keys of one worker's tasks, as they finish."""
+    stage, keys = Stage(1), []
+    store = stage.workers["w0"].machine.store
+    store.add = lambda copy, add=store.add: (keys.append(copy.key), add(copy))
+
+    def program(client):
+        tables = [client.task("table", size=mib * MIB) for _ in range(count)]
+        yield from workloads.persist(client, tables)
+        parts = yield from workloads.persist(
+            client, [client.task("part", size=PART) for _ in range(60)]
+        )
+        keys.clear()
+        yield from work(client, [[part, each] for part in parts for each in tables])
+
+    stage.play(program)
+    return keys
+
+
+def test_tables_that_fit_leave_the_order_as_it_is():
+    def work(client, inputs):
+        yield from shapes.finish(client, [client.task("score", each) for each in inputs])
+
+    keys = order_of(work, 4, 36)
+    assert len(keys) == 240 and keys == sorted(keys)
+
+
+def test_a_priority_counts_for_more_than_a_table():
+    def work(client, inputs):
+        tasks = [
+            client.task("score", each, options=Options(priority=-(at // 140)))
+            for at, each in enumerate(inputs)
+        ]
+        yield from shapes.finish(client, tasks)
+
+    keys = order_of(work, 7, 40)
+    levels = [(key - min(keys)) // 140 for key in keys]
+    assert levels == sorted(levels)
