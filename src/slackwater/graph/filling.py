@@ -10,6 +10,7 @@ from slackwater.serialization.class_news import Bulletin
 
 FIRST_BATCH_TASKS = 128  # batches double from here, so that the cluster starts at once
 BATCH_UPLOAD_BYTES = 4 * MIB  # so that workers fetch one batch while the next is uploaded
+BATCH_PIECES = 30_000  # exchanges' blocks and results, on which the scheduler spends 1 µs each
 KEY_BYTES = 9
 LITERAL_GROUP = "literal"
 
@@ -21,7 +22,7 @@ class Filler:
         self.bulletin = Bulletin()
         self.groups: dict[str, int] = {}
         self._room = FIRST_BATCH_TASKS
-        self._bytes = self._upload_bytes = 0
+        self._bytes = self._upload_bytes = self._pieces = 0
         self._new_literals: list[int] = []
         self._held_literals: list[int] = []
 
@@ -31,6 +32,7 @@ class Filler:
             len(self.batch.tasks) >= self._room
             or self._bytes >= BATCH_BYTES
             or self._upload_bytes >= BATCH_UPLOAD_BYTES
+            or self._pieces >= BATCH_PIECES
         )
 
     @property
@@ -51,7 +53,7 @@ class Filler:
         oversized = len(batch.tasks) > MAX_BATCH_TASKS or self._bytes > 2 * BATCH_BYTES
         self.groups, self._new_literals = {}, []
         self._room = min(2 * self._room, MAX_BATCH_TASKS)
-        self._bytes = self._upload_bytes = 0
+        self._bytes = self._upload_bytes = self._pieces = 0
         return split(batch) if oversized else [batch]
 
     def index_of(self, group: str) -> int:
@@ -80,7 +82,8 @@ class Filler:
         steps, options = 1 + len(sections), team and Options(team=team)
         spec = TaskSpec(key, name, index, deps, b"", 1, steps, options, sections=sections)
         self.batch.tasks.append(spec)
-        self._bytes += KEY_BYTES * (len(deps) + len(sections))
+        self._pieces += (pieces := len(deps) + len(sections))
+        self._bytes += KEY_BYTES * pieces
 
     def add_literal(
         self, key: int, name: str, group: str, data: Serialized, uses: int, steps: int

@@ -36,7 +36,7 @@ SKEWED = 3  # times the median output
 FILLED = 0.4  # of all capacity, below which no exchange is blamed for a full cluster
 MARGIN = 1.5  # times all capacity, that an exchange's blocks must point to for it to fail at once
 REST_SECONDS_A_BLOCK = 2e-5  # between two reviews of an exchange, each of which looks at them all
-MEASURED_AT_ONCE = 12_000  # results, each of which takes about 8 µs to finish
+MEASURED_AT_ONCE = 4_000  # results, each of which takes about 8 µs to finish
 QUEUEING_SECONDS = 0.1  # for which reports wait, past which no more are measured until those are
 BLOCKS_A_TASK = 4  # that a review looks at in the time of a chore's one task
 
