@@ -79,7 +79,10 @@ class Accounts:
                 total = self._unbooked[each.group] = copy(each)
                 total.began, total.ended = began, ended
                 continue
-            total.began, total.ended = min(total.began, began), max(total.ended, ended)
+            if began < total.began:
+                total.began = began
+            if ended > total.ended:
+                total.ended = ended
             total.running += each.running
             total.memory += each.memory
             total.disk += each.disk

@@ -11,7 +11,7 @@ from __future__ import annotations
 
 from collections import Counter
 from dataclasses import dataclass
-from itertools import chain, islice
+from itertools import islice
 from math import inf
 
 from slackwater.core.scheduler.placement.estimate import memory_growth
@@ -144,15 +144,19 @@ class Pacing:
             return 0
         fitting = room // task.group.size
         searched = max(fitting // 2, TEAM_RESULTS if is_eager else LATEST_RESULTS)
-        sent = ((each.result, each.group.size) for each in worker.assigned.values())
-        held = ((each, each.size) for each in islice(reversed(worker.held.values()), searched))
-        uses, freed = [], 0
-        for each, size in chain(sent, held):
+        found = [(each.result, each.group.size) for each in worker.assigned.values()]
+        latest = islice(reversed(worker.held.values()), searched)
+        found += [(each, each.size) for each in latest if is_read or not each.holds]
+        uses, freed, used = [], 0, 0
+        for each, size in found:
             use = each.key if is_read and each.group is task.group else last_use(each)
-            if each.group.session is session and 0 < use < task.key:
-                uses.append(use)
-                freed += size
+            if use and each.group.session is session:
+                used += size
+                if use < task.key:
+                    uses.append(use)
+                    freed += size
         if freed >= LEAST_FREED * room:
             return max(uses) if is_eager else min(uses)
-        self._unchecked[worker] = int(room * UNCHECKED)
+        # No search can find enough until so much more has been made that some task will free.
+        self._unchecked[worker] = int(max(room * UNCHECKED, room * LEAST_FREED - used))
         return 0
