@@ -208,9 +208,10 @@ class Stealing:
             return True
         # Reads and gathers cost nothing to move, but what uses their results queues after them.
         head = queue.first()
-        if head is None or has_team(head) or len(head.deps) > SAMPLE:
+        if head is None or len(head.deps) > SAMPLE:
             return False
-        if not _gathers(head) and missing_bytes((e for e in head.deps if not e.hot), thief):
+        cold = (each for each in head.deps if not each.hot)
+        if not _gathers(head) and (has_team(head) or missing_bytes(cold, thief)):
             return False
         alike = [task for task in queue.last(STOLEN_AT_ONCE) if task.group is head.group]
         return take(len(alike), lambda count: alike[:count])
