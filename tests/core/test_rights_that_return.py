@@ -2,8 +2,6 @@
 
 from copy import deepcopy
 
-import pytest
-
 from slackwater.protocol import clients
 from slackwater.protocol.base import TASK_TICKET
 from tests.core.desk import Desk
@@ -12,20 +10,21 @@ from tests.core.test_restored import memory, served
 from tests.core.test_rights import ANN, made, people
 
 
-def open_bug(name):
-    return pytest.mark.xfail(strict=True, reason=f"journal/bugs/{name}.md")
-
-
-@open_bug("restore-undoes-user-set")
 def test_a_limit_that_was_set_after_the_backup_holds_or_its_user_waits():
     root = (desk := served(Desk(), 1)).client(1, "root")
     root.ask("set_user", name="ann", ticket=ANN)
+    root.ask("set_user", name="bob", ticket=ANN + 1)
     backup = deepcopy(desk.journal)
     assert not root.ask("set_user", name="ann", max_slots=2).error
     desk.wait(1)
     remembered, desk.journal = memory(desk), backup
     desk = served(desk.restored(), 2, stamps=remembered)
     assert desk.cluster.users.named("ann").max_slots == 2 or not desk.machine.accepts(ANN)
+    assert desk.machine.accepts(ANN + 1)
+    desk = served(desk.restarted(), 2, stamps=remembered)
+    assert not desk.machine.accepts(ANN)
+    desk.client(3, "root").ask("trust_tokens")
+    assert served(desk.restarted(), 2, stamps=remembered).machine.accepts(ANN)
 
 
 def test_a_restore_suspends_the_tokens_of_a_users_tasks_too():
