@@ -23,6 +23,7 @@ class Tokens(Message):
     """What opens workers' ports from now on, newest first. A worker says it back."""
 
     tokens: list[str]
+    seal: bytes = b""  # of the cluster's tokens, for a scheduler whose folder has ended ones
 
 
 class Keyring:

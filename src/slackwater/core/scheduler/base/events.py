@@ -63,6 +63,11 @@ class WorkersSpoke(Event[None]):
 
 
 @dataclass(slots=True)
+class TokenEnded(Event[None]):
+    seal: bytes  # as in `Tokens`
+
+
+@dataclass(slots=True)
 class WorkerExited(Event[None]):
     words: LastWords
 
