@@ -40,3 +40,18 @@ One worker with four slots, on a busy machine, one run each:
 
 So a cached task that reads its own file pays about 0.1 s of its slot, and loads again whatever its
 module loads. Hits pay nothing. A cached job also ends the idle processes of uncached ones.
+
+## Forks
+
+The new processes were new Pythons, as only a library's import made a template. Now a cached task
+that needs a process has the worker make one, with the checks imported. Processor time of the whole
+cluster, on a crowded machine, one run each:
+
+| Work | New Pythons | Forks |
+|---|---|---|
+| 200 cached calls that each read a file of their own | 33.6 s | 6.8 s |
+| 100 that each read a Parquet file, which had a template already | 8.6 s | 6.5 s |
+
+The rest is a process's start and end, with no large part in the checks. The release's 0.2 ms a call
+needs one process for many files, and we found no proof that a task has left nothing in it. A count
+of live objects misses an array that is filled in place, and all native memory.

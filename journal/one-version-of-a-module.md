@@ -41,5 +41,5 @@ is. Unlike an extended attribute, that reaches other workers over NFS, and an ed
 One number in each run, and one `stat` for each of the user's imported modules at each new
 submission, with one `utime`. An edit within 0.2 s of a submission may fail that job. Two jobs that run different versions at once keep replacing each other's processes.
 
-It does not reach [a module that set-up imported](bugs/set-ups-module-keeps-its-old-version.md), or
-[a worker that first imports one after the edit](bugs/late-worker-imports-a-later-edit.md).
+This now decides only for files that the client has not read. For the rest,
+[a job carries its modules](a-job-carries-its-modules.md).

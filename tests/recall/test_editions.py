@@ -16,7 +16,7 @@ from slackwater.protocol.kits import read_edition
 from slackwater.serialization import serialize
 from slackwater.serialization.picklers import NAMED
 
-from .test_old_answers import desk, idle, is_told  # noqa: F401
+from .test_old_answers import bug, desk, idle, is_told  # noqa: F401
 
 PROJECT = {
     "old_rates/__init__.py": "",
@@ -181,3 +181,12 @@ def test_a_task_is_told_if_restart_cannot_renew_a_module(desk, why):  # noqa: F8
     desk.client.restart()
     for number in range(2):
         assert why in str(desk.client.submit(module.rate, number).exception())
+
+
+@bug("edit-of-a-module-that-the-client-lacks")
+def test_a_first_import_after_an_edit_runs_the_jobs_version_of_a_module_that_its_client_lacks(desk):  # noqa: F811
+    desk.module("RATE = 1")
+    with desk.busy():
+        desk.await_arrival(job := desk.client.submit(lambda e: __import__(e).RATE, "old_rates"))
+        desk.module("RATE = 22")
+    assert is_told(job) or job.result() == 1

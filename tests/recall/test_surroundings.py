@@ -10,12 +10,12 @@ from math import inf
 import fsspec
 import pytest
 
-from slackwater.client.recall.files import MOST_LISTED, _listed
+from slackwater.client.recall.files import MOST_LISTED, Files, _listed
 from slackwater.protocol.covers import Cover, Sort, entry
 from slackwater.task.coverage.remote import has_come_since
 from tests.libraries.s3 import S3
 
-from .test_old_answers import desk, idle  # noqa: F401
+from .test_old_answers import bug, desk, idle  # noqa: F401
 
 
 @pytest.fixture
@@ -141,3 +141,16 @@ def test_tasks_that_each_need_a_new_process_get_forks(desk):  # noqa: F811
     found = [desk.cached(read, path).result() for path in desk.data.iterdir()]
     _, pids, pythons = map(set, zip(*found[2:], strict=True))
     assert (len(pids), len(pythons)) == (4, 1)
+
+
+class Store(fsspec.AbstractFileSystem):
+    protocol = "gs"
+
+    def find(self, path, detail):
+        return {f"{path}/day": {"generation": 1, "size": 1}}
+
+
+@bug("cache-keeps-a-passing-object-outside-s3")
+def test_a_folder_outside_s3_has_its_objects_in_its_cover():
+    cover = Files()._whole(Store(), "bucket/in", inf).cover
+    assert has_come_since("gs://bucket/in/hold", inf, cover)

@@ -1,0 +1,58 @@
+# A job carries its modules
+
+## The problem
+
+A worker ran each of the user's modules [as it was at the submission](one-version-of-a-module.md), which
+it worked out from the file's time, the task's age and its own copies. Six bugs came of that. The age
+is late by the task's way to the worker. A worker has no copy of what it has yet to import, and can't
+tell that a new file has the old bytes. A task's own tasks have another age.
+
+## The rule
+
+The client says which version. It reads the modules that its pickles name, and all that those import,
+and puts them in the job's kit as its *edition*. A task that has the same file runs those bytes, from
+the disk if they are still there. Kits were stored, sent and inherited by nested clients already.
+
+| Option | Outcome |
+|---|---|
+| Send the client's clock | A file's time is coarse, and it gives no source, so late workers could only fail |
+| The scheduler records each file's first import | One version, but not the submission's, at a round trip for each import |
+| Ship the modules as a package | Each edit or new import gives a client new processes, and waits for the disk |
+| Write copies beside the modules | A deployment removes them, and the folder may be read-only |
+| All that the client has imported | Nearly every program would have a kit, and look at all its files in each `submit` |
+| **What its pickles name** | Chosen. Work with none of the user's modules has no kit, as before |
+
+Which modules are read is a search, for `import` and the names given to `import_module`. It only
+extends the rule: [any other file](bugs/edit-of-a-module-that-the-client-lacks.md) is left to the
+worker's copies. A client's set only grows, so its jobs share one kit.
+
+"The same file" is the same path on the same mount: one boot's device, or one file server's export.
+The path alone would give each machine the client's settings module. Inodes are equal on cloned disks.
+
+Every batch has the kit, so it has only 64 KiB of source, of the latest files. The rest have digests.
+The limit can fail a task, but never changes an answer.
+
+A module that a task writes is run as it is, but a process looked at its files only once for each
+submission. A look at every file before every task grows with the project. The writer now touches
+the module's root folder, and each task looks at the roots alone.
+
+## After `restart`
+
+Set-up's modules are in the processes' parent, which other clients share. Reloading them there at
+`restart` would wipe those clients' state, and wait for every worker. So the edition names the
+restart, and only that client's processes reload, until it calls `run` again.
+
+## Costs
+
+The submitting thread's processor time, for 2,000 calls of `submit` on a crowded machine, one run each:
+
+| The function | A call, before | After | The first call, after |
+|---|---|---|---|
+| Is the script's own | 369 to 415 us | 376 to 383 us | As before |
+| Is in a module of one file | 148 us | 190 us | 2 ms |
+| Is in a package of 20 files | 119 us | 271 us | 10 ms |
+| Is in a package of 300 files | 157 us | 894 us | 137 ms |
+
+That is a `stat` of each file, which a `map` or a graph pays once. inotify would end it on a local
+disk, and was not tried. Such a job's kit, of about 16 KiB at most beside its paths, goes to every worker
+once. Each task makes one `stat` for each root. A stored kit has one more field.
