@@ -166,7 +166,8 @@ class Access:
         for worker in self._cluster.workers.values():
             self.introduce(worker)
         for session, proof in self.proofs.items():
-            self._cluster.reply(session, Tokens(self._keys.passes(proof.ticket)))
+            if proof.ticket or not proof.token or proof.token in self._keys.tokens:
+                self._cluster.reply(session, Tokens(self._keys.passes(proof.ticket)))
         self.published()
 
     def _keep(self, name: str, users: list[str] | None) -> dict[str, list[str]]:
