@@ -31,7 +31,9 @@ With 48 real workers on 16 addresses under TLS, a task with 96 inputs of 3 KB to
 ## A gather opens its links before their turns
 
 A request held one of six turns for each slot from its first packet, so 64 new links took eleven rounds of five round trips.
-Now up to 64 links open at once, and a turn is taken only to ask. Turns are counted in bytes: six requests of a MiB, or 22 of the group-by's 275 KB.
+Now a turn is taken only to ask. Eight links open at once, and one more for each that opens promptly, up to 64: four rounds.
+All 64 at once would have 2,000 readers of the same holders queue 7 s of handshakes at each.
+Turns are counted in bytes: six requests of a MiB, or 22 of the group-by's 275 KB.
 
 That group-by was taken to move few bytes. It does not: each file's totals have 198,000 rows, or 2.4 MB. A machine receives 0.45 GB of them,
 which takes its link 2 s. The handshakes cost each worker 0.5 s of its own core. Opening links ahead could save no more than that, and was not built.
@@ -64,4 +66,4 @@ A reader waited 8 s for each holder that it could not reach, six at a time, and 
 A request on an old link gives its turn up after 1.5 s of silence. The detour is kept for the whole machine, until a link to it opens in the background.
 Ten machines rechunked in 26 s with one of them cut from most others, against 115 s before, and 11 s with it lost.
 
-A test opens a link and sends nothing, so a path that loses only large packets passes it. Such a machine costs its readers 8 s after each test, at last every 16 s.
+A test opens a link and sends nothing, so a path that loses only large packets passes it. Such a machine costs its readers 8 s after each test, at last every 16 s or so.

@@ -16,7 +16,7 @@ from slackwater.net.listener import listen
 from slackwater.protocol.exchanges import GetSections
 from slackwater.runtime.worker.arena import Arena
 from slackwater.runtime.worker.spill.file import SpillFile
-from slackwater.runtime.worker.transfer import detours, senders, shuffle
+from slackwater.runtime.worker.transfer import detours, ramp, senders, shuffle
 from slackwater.runtime.worker.transfer.routes import Routes
 from slackwater.runtime.worker.transfer.shuffle import REQUESTS_A_SLOT, Gathering
 
@@ -90,7 +90,7 @@ def test_a_detour_covers_its_machine_until_a_link_opens_in_the_background(monkey
         await was_dialled.wait()
         assert not known.has("tcp://a:1")
 
-    monkeypatch.setattr(detours, "FIRST_PAUSE", 0.001)
+    monkeypatch.setattr(detours, "RETEST_SECONDS", 0.001)
     asyncio.run(main())
 
 
@@ -138,3 +138,26 @@ def test_the_reported_rate_is_of_prompt_requests_while_any_was_under_way():
     watch.end("late", True, 10**9)
     watch.tick()
     assert [(each.senders, each.rate) for each in reports] == [(["slow:1"], 800)]
+
+
+def test_more_links_open_at_once_while_they_open_promptly(monkeypatch):
+    async def main():
+        pace, opening, counts = ramp.Ramp(), [], []
+
+        async def open_link():
+            async with pace.opening():
+                opening.append(done := asyncio.Future())
+                await done
+
+        for count in (rounds := [8, 16, 32, 64, 64]):
+            tasks = [asyncio.create_task(open_link()) for _ in range(count + 1)]
+            await asyncio.sleep(0)
+            counts.append(len(opening))
+            tasks[-1].cancel()
+            while opening:
+                opening.pop().set_result(None)
+            await asyncio.wait(tasks)
+        assert counts == rounds
+
+    monkeypatch.setattr(ramp, "PROMPT_SECONDS", 600)
+    asyncio.run(main())

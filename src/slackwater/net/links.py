@@ -110,7 +110,7 @@ class Pool:
 
     def has(self, address: str) -> bool:
         """Whether an idle channel to it is kept."""
-        return any(peer == address for peer, _ in self._idle.values())
+        return any(at == address and not it.closed for it, (at, _) in reversed(self._idle.items()))
 
     def close(self) -> None:
         """Closes the idle channels now, and the others as they come back."""

@@ -12,8 +12,13 @@ class Allowance:
     """A semaphore whose takers differ in size. They are served in turn."""
 
     def __init__(self, size: int) -> None:
-        self._left = size
+        self.size = self._left = size
         self._waiting: deque[tuple[int, asyncio.Future[None]]] = deque()
+
+    def resize(self, size: int) -> None:
+        self._left += size - self.size
+        self.size = size
+        self._serve()
 
     @contextlib.asynccontextmanager
     async def take(self, size: int) -> AsyncIterator[Callable[[], None]]:

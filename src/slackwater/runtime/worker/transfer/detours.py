@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import time
 from dataclasses import dataclass
 
@@ -12,7 +11,8 @@ from slackwater.net.addresses import machine_of
 from slackwater.protocol.tokens import Token
 from slackwater.runtime.serving import Errands
 
-FIRST_PAUSE, LONGEST_PAUSE = 0.5, 16.0  # seconds before a test, which double
+FIRST_PAUSE, LONGEST_PAUSE = 0.5, 8.0  # seconds before a detour's first test
+RETEST_SECONDS = 1.0
 UNUSED_SECONDS = 600.0  # after which a machine is forgotten
 
 
@@ -20,7 +20,7 @@ UNUSED_SECONDS = 600.0  # after which a machine is forgotten
 class _Machine:
     address: str = ""  # the latest that was wanted there, and when
     wanted: float = 0.0
-    pause: float = FIRST_PAUSE  # kept past a good test, as a path may carry only small packets
+    pause: float = FIRST_PAUSE  # doubles with each detour, as a path may carry only small packets
     is_cut: bool = False
     is_tested: bool = False
 
@@ -53,10 +53,18 @@ class Detours:
             machine.is_cut = False
 
     async def _test(self, machine: _Machine) -> None:
+        pause, machine.pause = machine.pause, min(2 * machine.pause, LONGEST_PAUSE)
         while machine.is_cut and time.monotonic() - machine.wanted < UNUSED_SECONDS:
-            await asyncio.sleep(machine.pause)
-            machine.pause = min(2 * machine.pause, LONGEST_PAUSE)
-            with contextlib.suppress(OSError):
-                (await links.connect(machine.address, self._token, links.Purpose.DATA)).close()
+            await asyncio.sleep(pause)
+            if await self._answers(machine.address):
                 break
+            pause = RETEST_SECONDS
         machine.is_cut = machine.is_tested = False
+
+    async def _answers(self, address: str) -> bool:
+        """A refusal is an answer: that worker has gone, and finding so costs no wait."""
+        try:
+            (await links.connect(address, self._token, links.Purpose.DATA)).close()
+        except OSError as error:
+            return isinstance(error, ConnectionRefusedError)
+        return True

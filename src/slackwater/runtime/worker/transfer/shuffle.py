@@ -29,14 +29,13 @@ from slackwater.runtime.worker.thrift import LinkThrift
 from slackwater.runtime.worker.transfer.allowance import Allowance
 from slackwater.runtime.worker.transfer.appending import Appending, checker
 from slackwater.runtime.worker.transfer.packed_sections import receive_stretches
+from slackwater.runtime.worker.transfer.ramp import LEAST_OPENING, MOST_OPENING, Ramp
 from slackwater.runtime.worker.transfer.routes import Routes
 from slackwater.runtime.worker.transfer.sections import Section, Sections, count_buffers
 from slackwater.serialization import buffer_head
 
 REQUESTS_A_SLOT = 6  # large ones under way at once; more only overflow a machine with many workers
 LARGE_REQUEST = MIB  # a smaller one takes only its share of a turn
-MOST_AT_ONCE = 64  # links in use, as all their handshakes may be computed in one turn of the loop
-LEAST_AT_ONCE = 8
 SILENT_SECONDS = 1.5  # after which a request gives up its turn: a live holder speaks each second
 LEAST_POSTED_HOLDERS = 2 * blocks.MOST_PEERS  # with fewer, the links serve for later outputs too
 CAP_A_LINK = 4 * MIB // 3  # an encrypted link takes about 50 KiB at each end
@@ -118,7 +117,7 @@ def count_links(cap: int) -> int:
 
 def count_at_once(cap: int) -> int:
     """How many links a worker may be opening or using for requests that are small."""
-    return min(max(count_links(cap) // 4, LEAST_AT_ONCE), MOST_AT_ONCE)
+    return min(max(count_links(cap) // 4, LEAST_OPENING), MOST_OPENING)
 
 
 class Gathering:
@@ -145,6 +144,7 @@ class Gathering:
         self._thrift = LinkThrift(threads.each)
         self._ended = ended
         self._pool = Pool(token, count_links(cap), LINK_SECONDS, BUSY_SECONDS)
+        self._ramp = Ramp()
         self._places = asyncio.Semaphore(max(count_at_once(cap), REQUESTS_A_SLOT * slots))
         self._turns = Allowance(REQUESTS_A_SLOT * slots * LARGE_REQUEST)
         self._links: dict[str, asyncio.Semaphore] = {}  # by holder
@@ -315,13 +315,19 @@ class Gathering:
 
     async def _ask_at(self, request: _Request, target: str, fresh: bool) -> bool | None:
         """A link is opened before its turn, so that no other waits for a handshake."""
+        holder = request.message.holder
+
+        async def open_link(fresh: bool) -> Channel:
+            is_kept = self._pool.has(target) and not fresh
+            async with contextlib.nullcontext() if is_kept else self._ramp.opening():
+                with self._routes.waiting(holder, target):
+                    return await stack.enter_async_context(self._pool.channel(target, fresh=fresh))
+
         async with contextlib.AsyncExitStack() as stack:
-            with self._routes.waiting(holder := request.message.holder, target):
-                channel = await stack.enter_async_context(self._pool.channel(target, fresh=fresh))
+            channel = await open_link(fresh)
             await stack.enter_async_context(self._turn(channel, request.expected))
             if channel.closed:  # as idle, by a holder that has many readers
-                with self._routes.waiting(holder, target):
-                    channel = await stack.enter_async_context(self._pool.channel(target))
+                channel = await open_link(fresh=False)
             with self._routes.waiting(holder, target) as wait:
                 is_intact = await self._read(request, channel, target == holder)
                 wait.size = request.region[1] if is_intact and request.region else 0
