@@ -225,7 +225,7 @@ class RandomUser:
         if not literal and len(inputs) <= len(self._workers) and random.random() < 0.1:
             options = link.Options(gang=(random.getrandbits(62), len(inputs)))
         if place is not None:
-            options = replace(options or link.Options(), **place._asdict())
+            options = place.added_to(options)
         elif client.world.marks and not (literal or sections or (options and options.gang)):
             options = self._marked(options, client.world.marks)
             habits = replace(habits, marked=random.random() < client.world.marks)

@@ -364,10 +364,7 @@ class Compiled:
             taken = next(filter(None, map(self._teams.get, inputs)), None)
             made = self._teams.get(self._first_key + place)
             if where := taken.then(made) if taken and made else taken or made:
-                team, group, regroups, _ = where
-                options = replace(
-                    options or Options(), team=team, source_group=group, regroups=regroups
-                )
+                options = where.added_to(options)
         return options
 
     def _steps(

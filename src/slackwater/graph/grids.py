@@ -11,8 +11,11 @@ from itertools import pairwise
 from math import sqrt
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from slackwater.exchange.blocks import MOST_PEERS
 from slackwater.exchange.sites import sites_of
+from slackwater.protocol.clients import Options
 
 Team = tuple[int, int]  # its number, and how many there are
 Survey = Callable[[], tuple[int, int]]  # gives the cluster's workers and machines
@@ -29,12 +32,16 @@ EVEN_SHARE = 8  # outputs of each team at a site, with which one more makes litt
 
 
 class Place(NamedTuple):
-    """The fields of a task's `Options` that say where it runs."""
+    """Where a task runs: see `Options`."""
 
     team: Team
     source_group: int = 0
     regroups: bool = False
     sites: int = 1  # that `team` tells apart, each with as many teams
+
+    def added_to(self, options: Options | None) -> Options:
+        team, group, regroups, _ = self
+        return replace(options or Options(), team=team, source_group=group, regroups=regroups)
 
     def then(self, source: Place) -> Place:
         """For one task that takes this output and makes the next exchange's source.
