@@ -14,6 +14,7 @@ from simulator import (
     restores,
     safety,
     second_thoughts,
+    sick,
     spot,
     stalls,
     takeovers,
@@ -76,6 +77,7 @@ def main(arguments: list[str] | None = None) -> int:
         ("--webs", webs, "wide graphs, of which a few tasks raise"),
         ("--effects", weathers, "jobs that clear folders, write files and append rows"),
         ("--spot", spot, "exchanges, on machines that keep vanishing"),
+        ("--sick", sick, "exchanges, beside machines that are sick but not dead"),
         ("--zones", zones, "a zone vanishes, with one of two copies"),
         ("--teams", teams, "several environments, and submitted scripts"),
     ):

@@ -1,4 +1,4 @@
-"""Open bugs: a machine that is sick costs far more than one that is lost."""
+"""A machine that is sick costs little more than one that is lost."""
 
 from collections import Counter
 
@@ -7,6 +7,7 @@ from scenarios.stage import Stage
 
 from simulator import shapes
 from simulator.exchanges import block, exchange
+from simulator.sick import half_cut, on_machine
 from slackwater.config.limits import GIB, MIB
 
 
@@ -22,22 +23,9 @@ def fleet(machines, workers_each, **conditions):
     return stage
 
 
-def on_machine(stage, *machines):
-    return [each.name for each in stage.cluster.workers.values() if each.host in machines]
-
-
 def lose(stage):
     for name in on_machine(stage, "m0"):
         stage.cause.isolate(name)
-
-
-def half_cut(stage):
-    """The first machine then reaches only the scheduler and the second."""
-    others = set(stage.workers) - set(on_machine(stage, "m0", "m1"))
-    for name in on_machine(stage, "m0"):
-        for other in sorted(others):
-            stage.cause.cut(name, other)
-            stage.cause.cut(other, name)
 
 
 def seconds_with(fault, stage, program, at, within=300.0):
@@ -81,7 +69,6 @@ def test_a_cheap_table_behind_a_slow_link_is_made_again_elsewhere():
     assert_costs_about_a_loss(slow_link, lambda: fleet(8, 2, link_rate=250e6), program, 0.05)
 
 
-@bug("half-cut-machine-piles-up-a-shuffle")
 def test_a_shuffles_outputs_do_not_pile_up_beside_a_machine_that_reaches_few_peers():
     stage, held = fleet(8, 2), Counter()
 
@@ -93,5 +80,5 @@ def test_a_shuffles_outputs_do_not_pile_up_beside_a_machine_that_reaches_few_pee
         yield from client.wait(merged)
         held.update(stage.cluster.workers[min(stage.holders(each))].host for each in merged)
 
-    seconds_with(half_cut, stage, program, 0.1)
+    seconds_with(lambda it: half_cut(it, "m0", "m1"), stage, program, 0.1)
     assert max(held.values()) <= 3 * 256 / 8

@@ -35,6 +35,7 @@ class WorkerStatus:
     shunned_for: str = ""
     times_shunned: int = 0
     missed: bool = False  # while it was shunned, by a task that no other worker can run
+    is_ahead: bool = False  # of a shuffle's other readers, so it takes no task: see `Piling`
     unreachable: bool = False  # the scheduler has lately failed to read from it
     in_memory: int = 0
     spilled_bytes: int = 0  # of the results in `on_disk`

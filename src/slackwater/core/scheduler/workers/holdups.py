@@ -40,6 +40,7 @@ class Holdup:
     share: float = 0.0  # of all slots' time, that was lost. Below 0 if it moved plenty
     rate: float = 0.0  # bytes a second that it moved, at most
     usual: float = 0.0  # and that most machines would have
+    is_alone: bool = False  # in waiting, with its one partner, which may as well be to blame
     is_reading: bool = False  # its readers wait for its disk
 
     @property
@@ -89,7 +90,7 @@ class Holdups:
         if sender is not None and sender.host != reader.host and key in sender.held:
             self._late[reader].add(sender)
 
-    def count(self, seconds: float) -> list[Holdup]:
+    def count(self, seconds: float, suspended: set[str]) -> list[Holdup]:
         """For the time since the last count."""
         cluster, workers = self._cluster, self._cluster.workers.values()
         sent = self._sent.rates({each: each.health.sent for each in workers}, seconds)
@@ -102,10 +103,10 @@ class Holdups:
         relayed, self._relayed = self._relayed, defaultdict(set)
         self._count_as_relayed(late, relayed)
         slow_disks = {h for h in cluster.speeds.timed_disks if has_sick_disk(cluster, h)}
-        slow = _blame(late, False, slow_disks)
+        slow = _blame(late, False, slow_disks | suspended)
         self._learn_capacities(sent, late, slow, seconds)
         prompt, self._prompt = self._prompt, {}
-        found = slow + (_blame(relayed, True, ()) if self._most_are_sending() else [])
+        found = slow + (_blame(relayed, True, suspended) if self._most_are_sending() else [])
         if not (found := [each for each in found if each.host in cluster.hosts]):
             return []
         still = {each for each in late if self._stands_still(each)}
@@ -206,7 +207,7 @@ def _blame(waits: _Waits, is_relayed: bool, known: Container[str]) -> list[Holdu
                 is_alone = partners[host] == partners[other] == 1
                 if is_alone or far in known or counts[host] > STANDING_OUT * counts[other]:
                     if (each := found.get(key := (host, host == far))) is None:
-                        each = found[key] = Holdup(*key, is_relayed)
+                        each = found[key] = Holdup(*key, is_relayed, is_alone=is_alone)
                     each.readers.add(reader)
                     each.holders.add(holder)
     return list(found.values())

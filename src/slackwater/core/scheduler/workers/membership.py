@@ -273,7 +273,7 @@ class Membership:
 
     def _update_open(self, worker: Worker, may_open: bool = True) -> None:
         is_barred = worker.retiring or worker.shunned or worker.is_taken_by_strays
-        may_open &= not (worker.silent or worker in self._replaced)
+        may_open &= not (worker.silent or worker.is_ahead or worker in self._replaced)
         is_open = may_open and worker.alive and not (is_barred or worker.health.paused)
         was_open, worker.open = worker.open, is_open
         if not is_open:

@@ -13,6 +13,7 @@ from slackwater.core.scheduler.tasks.lifecycle import Lifecycle
 from slackwater.core.scheduler.tasks.rescue import has_sick_disk, remake_stranded
 from slackwater.core.scheduler.workers.holdups import TOLERATED, Holdup, Holdups
 from slackwater.core.scheduler.workers.membership import Membership
+from slackwater.core.scheduler.workers.piling import Piling
 from slackwater.core.scheduler.workers.reachability import Reachability
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Worker
@@ -31,6 +32,7 @@ REMAKING = 3.0  # times what has been lost to it, that making its results again 
 AWAITED_SECONDS = 5.0  # after the last wait for it, past which nothing more is made again
 LEAST_STRAINED, SLOWEST = 2, 100.0  # counts in a row, and times as slow, that placement is told of
 
+SICK = "its machine is sick"
 SLOW, RELAYED = "bytes move far too slowly to or from it", "most machines can't reach it directly"
 LOST, CRAWLING = "it keeps losing its workers", "its tasks keep falling far behind"
 DISK = "its disk holds up a shuffle"
@@ -75,6 +77,7 @@ class Verdicts:
         self._membership = membership
         self._reachability = reachability
         self.holdups = Holdups(cluster)
+        self._piling = Piling(cluster, membership)
         self._accounts = defaultdict[str, _Account](_Account)
         self._counted_at = cluster.now
 
@@ -106,12 +109,16 @@ class Verdicts:
 
     def tick(self) -> None:
         cluster = self._cluster
+        self._piling.tick()
         if (seconds := cluster.now - self._counted_at) < COUNT_SECONDS:
             return
         self._counted_at = cluster.now
         holdups = defaultdict[str, list[Holdup]](list)
-        for holdup in self.holdups.count(seconds):
-            holdups[holdup.host].append(holdup)
+        owed = {host: account.waits for host, account in self._accounts.items()}
+        suspended = {host for host, each in self._accounts.items() if self._is_suspended(each)}
+        for each in self.holdups.count(seconds, suspended):
+            if not (each.is_alone and owed.get(min(each.partners), 0) > owed.get(each.host, 0) + 1):
+                holdups[each.host].append(each)
         seconds = min(seconds, 2 * COUNT_SECONDS)  # the rest was the scheduler's own stall
         for worker in cluster.workers.values():
             if worker.overdue:
@@ -141,7 +148,7 @@ class Verdicts:
         else:
             account.waits = max(account.waits + worst.share * seconds, 0.0)
             account.is_relayed = worst.is_relayed
-        if worst and worst.share >= 0:
+        if worst and (worst.is_relayed or worst.rate * TOLERATED < worst.usual):
             account.partners |= worst.partners
         elif account.waits < self._price * ON_PROBATION / 4:
             account.partners.clear()
@@ -200,7 +207,7 @@ class Verdicts:
                 job.slowed_by[host] = f"{host}, which was suspended: {reason}"
 
     def _shun(self, worker: Worker, account: _Account) -> None:
-        self._membership.shun(worker, f"its machine is sick: {account.reason}", account.until)
+        self._membership.shun(worker, f"{SICK}: {account.reason}", account.until)
 
     def _work_around(self, host: str, account: _Account) -> None:
         cluster, workers = self._cluster, self._workers(host)
