@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from random import Random
+from typing import Any
 
 from simulator.client import Client, Wait
 from simulator.clock import Violation
@@ -10,7 +11,6 @@ from simulator.faults import Faults
 from simulator.graphs import between
 from simulator.spot import Shuffler, SpotFleet
 from simulator.world import Pace, World
-from slackwater.config.limits import MIB
 from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler.workers.verdicts import SICK
 
@@ -54,7 +54,7 @@ def build(seed: int) -> World:
         Pace(scheduler_tick=0.125, turn=between(random, 0.0001, 0.02), worker_tick=0.2),
         link_rate=(rate := between(random, 20e6, 1e9)),
     )
-    settings = {"memory_limit": 256 * MIB, "slots": random.randint(1, 3), "resources": "GPU=1"}
+    settings: dict[str, Any] = {"slots": random.randint(1, 3), "resources": "GPU=1"}
     fleet, faults = SpotFleet(world, random.choice([1, 2, 2]), **settings), Faults(world)
     for _ in range(random.randint(5, 10)):
         fleet.add()
