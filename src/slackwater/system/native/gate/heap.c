@@ -22,10 +22,19 @@ cell losses;
 
 static char *heap_start;
 
+/* As malloc starts, glibc 2.36 reads the kernel's mode for huge pages into a string on the stack,
+ * and does not end it. Unless a zero happens to follow, the heap gets none. */
+__attribute__((noinline)) static void clear_stack(void) {
+    char stack[4096];
+    explicit_bzero(stack, sizeof stack);
+}
+
 /* Maps can lie on either side of the heap. They are below it if the stack has no limit. */
-__attribute__((constructor(102))) static void find_heap(void) {
+__attribute__((constructor(101))) static void find_heap(void) {
 #pragma GCC diagnostic ignored "-Wdeprecated-declarations" /* mallinfo2 needs glibc 2.33 */
-    heap_start = (char *)sbrk(0) - mallinfo().arena;
+    clear_stack();
+    int64_t size = mallinfo().arena; /* which starts malloc */
+    heap_start = (char *)sbrk(0) - size;
 }
 
 int lies_in_heap(void *block) { return (char *)block >= heap_start && block < __curbrk; }

@@ -32,7 +32,7 @@ void *resolve(struct next *next) {
     return next->function;
 }
 
-__attribute__((constructor(101))) static void resolve_all(void) {
+__attribute__((constructor(102))) static void resolve_all(void) {
     extern struct next __start_nexts[], __stop_nexts[];
     for (struct next *each = __start_nexts; each < __stop_nexts; each++) resolve(each);
     dlerror(); /* an older libc lacks some */
