@@ -94,6 +94,13 @@ class Slot:
         while self._held:
             self._worker.after(MESSAGE_SECONDS, self.resume, self._held.pop(0))
 
+    @property
+    def is_seen_to_have_acted(self) -> bool:
+        attempt, task = self._attempt, self.task
+        if attempt is None or task is None:
+            return False
+        return task.habits.marked or bool(task.deed and task.deed.is_seen and attempt.has_acted)
+
     def cull(self) -> None:
         if self._attempt is None or not self._attempt.has_open_file:
             self.die(-9)

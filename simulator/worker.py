@@ -24,6 +24,7 @@ from simulator.work import checksum_of, key_of
 from slackwater.config.limits import MIB, STALL_SECONDS
 from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker import effects, events
+from slackwater.core.worker.crawling import WINDOW_SECONDS
 from slackwater.core.worker.disk import NO_LIMIT
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
@@ -72,6 +73,7 @@ class Worker(Peer):
         self._reading_until = 0.0
         self.senders = Senders(self.report, lambda: world.clock.now)
         self.catalogue: dict[int, Copy] = {}
+        self._standstill = self.clock.now, 0.0, self.clock.now  # since when, how long, next tick
         self.after(0.0, self._tick)
         former = world.workers.get(settings.name)
         if former is not None and former.catalogue and world.random.random() < KEEPS_FOLDER:
@@ -180,7 +182,22 @@ class Worker(Peer):
         if self._reading_until > self.world.clock.now:
             self.machine.health.reading += self.world.pace.worker_tick
         self.after(self.world.pace.worker_tick, self._tick)
+        self._report_standstill()
         self.report(events.Signal.TICK)
+
+    def _report_standstill(self) -> None:
+        """As a real worker does, it goes by how late its timer is, and reports effects first."""
+        now, (began, stood, due) = self.clock.now, self._standstill
+        stood += max(now - due, 0.0)
+        running = [each for each in self.machine.slots.all if each.task]
+        for each in running:
+            if (slot := self.slots.get(each.index)) and slot.is_seen_to_have_acted:
+                self.report(events.Acted(each.index))
+        if now - began >= WINDOW_SECONDS:
+            lost = {it.task.run.key: stood for it in running if it.task}
+            self.report(events.Hindered(now - began, lost))
+            began, stood = now, 0.0
+        self._standstill = began, stood, now + self.world.pace.worker_tick
 
     def _inherit(self, former: Worker) -> None:
         """Starts in an earlier worker's folder, whose catalogue has lost some rows."""

@@ -300,14 +300,35 @@ class ChildActed(Message):
     key: int
 
 
+class Crawling(Message):
+    """A worker's machine has just cost these running tasks most of their time."""
+
+    keys: list[int]
+    lost: float  # seconds, of all of them together, unless this was the first such measurement
+    times: float  # as long as they would have taken
+
+
+class MayLeave(Message):
+    """Another machine would take these tasks, should the worker give them back in mid-run."""
+
+    keys: list[int]
+
+
+class Leave(Message):
+    """Stop these runs and give them back, unless they have had a side effect."""
+
+    runs: list[int]  # their numbers
+    reason: str  # for their users
+
+
 class Describe(Message):
     """Asks for the whole of a Run that came in outline, now that there is room for it."""
 
     key: int
 
 
-_OfFamily = Restarting | ChildActed
-ToTasks = Run | Recall | Lease | File | ForgetFile | TokenHolders | Tokens | Recorded | _OfFamily
+_OfRuns = Restarting | ChildActed | MayLeave | Leave
+ToTasks = Run | Recall | Lease | File | ForgetFile | TokenHolders | Tokens | Recorded | _OfRuns
 _Ends = Done | Erred | Returned | ScriptEnded
-_News = Seceded | Acted
+_News = Seceded | Acted | Crawling
 FromTasks = _Ends | _News | Describe | Renew | Output | Tokens | Recorded | Restarting

@@ -52,6 +52,16 @@ class Cores:
         return "in_io" if is_in_io else "asleep"
 
 
+def thread_times(pid: int) -> dict[int, tuple[float, float]]:
+    """The seconds for which each thread of a process has run, and has waited for a core."""
+    times = {}
+    with contextlib.suppress(OSError):  # it has ended
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            for ran, waited, _ in _rows(thread / "schedstat"):
+                times[int(thread.name)] = int(ran) / 1e9, int(waited) / 1e9
+    return times
+
+
 def _rows(path: Path) -> list[list[str]]:
     with contextlib.suppress(OSError):
         return [line.split(maxsplit=9) for line in path.read_text().splitlines()]

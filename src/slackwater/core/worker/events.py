@@ -186,6 +186,13 @@ class SlotDied(Struct, gc=False):
     had_begun: bool = True  # to load or run its task
 
 
+class Hindered(Struct, gc=False):
+    """Of the last `seconds`, its machine has cost these running tasks so many, by key."""
+
+    seconds: float
+    lost: dict[int, float]
+
+
 class StuckOnDisk(Struct, gc=False):
     """A task process's own read or write of the spill file has hung."""
 
@@ -209,6 +216,7 @@ Event = (
     | SlotSaid
     | SlotDied
     | Acted
+    | Hindered
     | StuckOnDisk
     | Ended
     | Installed

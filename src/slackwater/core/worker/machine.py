@@ -16,6 +16,7 @@ from slackwater.core.worker.acquiring import Acquiring
 from slackwater.core.worker.admission import Admission
 from slackwater.core.worker.assembling import Assembling
 from slackwater.core.worker.board import Cards, Untaken
+from slackwater.core.worker.crawling import Crawling
 from slackwater.core.worker.departure import Departure
 from slackwater.core.worker.effects import Effect, Send
 from slackwater.core.worker.enrolment import Enrolment
@@ -43,6 +44,8 @@ from slackwater.protocol.tasks import (
     File,
     ForgetFile,
     Lease,
+    Leave,
+    MayLeave,
     Recall,
     Recorded,
     Restarting,
@@ -100,6 +103,7 @@ class WorkerMachine:
         self._timesheet = Timesheet(slots, self.admission, store, self.health)
         self._enrolment = Enrolment(settings, store, tasks, slots.files)
         self._departure = Departure(store, settings, tasks.endings.running)
+        self._crawling = crawling = Crawling(store, slots, tasks)
         self._connecting: events.Connected | None = None
         self._heartbeat = heartbeat
         self._reported_at = 0.0
@@ -114,6 +118,9 @@ class WorkerMachine:
             Recorded: tasks.reports.recorded,
             Restarting: tasks.endings.resume,
             ChildActed: tasks.endings.child_acted,
+            Leave: crawling.must_leave,
+            MayLeave: crawling.may_leave,
+            events.Hindered: crawling.hindered,
             Jury: leasing.appointed,
             Fence: lambda fence: store.outbox.append(leasing.fence(fence)),
             Truce: leasing.truces.heard,
@@ -419,6 +426,7 @@ class WorkerMachine:
         self.store.report_moves()
         stuck = self.health.stalled or bool(self.health.paused and not store.leaving)
         self._tasks.tick()
+        self._crawling.tick()
         self._seceding.tick(stuck)
         if ousted := self._tasks.lending.tick():
             self._tasks.endings.oust(*ousted)

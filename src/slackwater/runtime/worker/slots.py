@@ -56,6 +56,7 @@ from slackwater.runtime.serving import Errands
 from slackwater.runtime.worker.arena import Arena
 from slackwater.runtime.worker.board import SharedBoard
 from slackwater.runtime.worker.gate import Gate
+from slackwater.runtime.worker.hindrances import Hindrances
 from slackwater.runtime.worker.pacing import Pacing
 from slackwater.runtime.worker.processes import Command, TaskProcess, reap_orphans
 from slackwater.runtime.worker.recorder import Recorder
@@ -106,6 +107,7 @@ class SlotDriver:
         self._settings = settings
         self._step = step
         self._congested = congested
+        self._hindrances = Hindrances()
         self._sightings = sightings
         self.porter_memory: Callable[[], int] = lambda: 0
         self.declare: Callable[[TaskProcess, Intent], None] = lambda process, intent: None
@@ -199,6 +201,9 @@ class SlotDriver:
         held += overhead - self._watchdog.slack - self._for_arena + machine.ledger.heap
         machine.health.peak = max(machine.health.peak, held)
         self._sightings.look(running := self._running())
+        if hindered := self._hindrances.measure(running):
+            self._report_effects()
+            self._report(hindered)
         self._signpost.show(self._schedulers.addresses)
         if (now := time.monotonic()) > self._tied_at + TIE_SECONDS:
             self._tied_at = now

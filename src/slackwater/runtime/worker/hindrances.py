@@ -1,0 +1,75 @@
+"""Measures the time that a worker's long tasks lose to their machine."""
+
+from __future__ import annotations
+
+import asyncio
+import time
+
+from slackwater.config.limits import HEARTBEAT_SECONDS
+from slackwater.core.worker.crawling import WINDOW_SECONDS
+from slackwater.core.worker.events import Hindered
+from slackwater.runtime.worker.sightings import Running
+from slackwater.system.cores import thread_times
+
+TIMER_SECONDS = 0.05
+LEAST_CORE = 0.25  # a task that gets more may be waiting only for its own threads
+
+
+class Hindrances:
+    """A machine that stands still makes a timer late. One that is short of cores keeps a task's
+    threads in the kernel's queue."""
+
+    def __init__(self) -> None:
+        self._timer: asyncio.TimerHandle | None = None
+        self._threads: dict[Running, dict[int, tuple[float, float]]] = {}
+        self._began, self._stood = time.monotonic(), 0.0
+        self._expect(HEARTBEAT_SECONDS)
+
+    def measure(self, running: list[Running]) -> Hindered | None:
+        """Called on each tick. Those are at most a heartbeat apart, so they stand in for the timer
+        until there is a long task."""
+        now = time.monotonic()
+        self._note_lateness()
+        if self._timer is not None:
+            self._timer.cancel()
+        if not (watched := [each for each in running if now - each.started > WINDOW_SECONDS]):
+            self._began, self._stood, self._timer, self._threads = now, 0.0, None, {}
+            self._expect(HEARTBEAT_SECONDS)
+            return None
+        self._set_timer()
+        if (seconds := now - self._began) < WINDOW_SECONDS:
+            self._threads = self._threads or _times_of(watched)
+            return None
+        stood, earlier, threads = self._stood, self._threads, _times_of(watched)
+        self._began, self._stood, self._threads = now, 0.0, threads
+        starved = {e.key: _starved(earlier.get(e, it), it, seconds) for e, it in threads.items()}
+        return Hindered(seconds, {key: max(each, stood) for key, each in starved.items()})
+
+    def _expect(self, seconds: float) -> None:
+        self._due, self._used = time.monotonic() + seconds, time.process_time()
+
+    def _set_timer(self) -> None:
+        self._expect(TIMER_SECONDS)
+        self._timer = asyncio.get_running_loop().call_later(TIMER_SECONDS, self._ring)
+
+    def _ring(self) -> None:
+        self._note_lateness()
+        self._set_timer()
+
+    def _note_lateness(self) -> None:
+        """Less the time for which the worker itself was busy."""
+        self._stood += max(time.monotonic() - self._due - (time.process_time() - self._used), 0.0)
+
+
+def _times_of(tasks: list[Running]) -> dict[Running, dict[int, tuple[float, float]]]:
+    return {each: thread_times(each.pid) for each in tasks}
+
+
+def _starved(
+    before: dict[int, tuple[float, float]], after: dict[int, tuple[float, float]], seconds: float
+) -> float:
+    """The longest that one of a task's threads has waited for a core."""
+    pairs = [(before.get(thread, (0.0, 0.0)), times) for thread, times in after.items()]
+    if sum(new[0] - old[0] for old, new in pairs) >= LEAST_CORE * seconds:
+        return 0.0
+    return max((new[1] - old[1] for old, new in pairs), default=0.0)
