@@ -41,7 +41,6 @@ def assert_costs_about_a_loss(fault, make_fleet, program, at):
     assert seconds_with(fault, make_fleet(), program, at, most) < most
 
 
-@bug("crawling-machine-keeps-its-tasks")
 def test_a_task_does_not_stay_on_a_machine_that_begins_to_crawl():
     def crawl(stage):
         for name in on_machine(stage, "m0"):

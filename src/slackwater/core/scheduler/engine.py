@@ -65,7 +65,7 @@ from slackwater.protocol.observing import Probed, Seen, Spent, Timed
 from slackwater.protocol.plugins import PluginState
 from slackwater.protocol.post import GetByPost, Posted
 from slackwater.protocol.store import Deposited, Unserved
-from slackwater.protocol.tasks import Acted, Recorded, Renew, Restarting
+from slackwater.protocol.tasks import Acted, Crawling, Recorded, Renew, Restarting
 from slackwater.protocol.truces import Farewell, Fenced, Heeded
 
 # Between the parts of a cycle that look at each worker: the surveys, and the policies while a job
@@ -206,6 +206,7 @@ class Engine:
             workers.Returned: outcomes.returned,
             workers.Seceded: outcomes.seceded,
             Acted: lambda _, acted: self.keeping.acted(acted.key),
+            Crawling: lambda it, news: placement[it.environment].crawlers.reported(it, news),
             workers.Describe: outcomes.describe,
             Restarting: self.second_runs.offspring.restarting,
             Intent: self.intents.declared,

@@ -183,6 +183,12 @@ class Speeds:
         slow = worker.slow
         self._judge(worker, slow.disk if slow else 1.0, slow.link if slow else 1.0)
 
+    def crawls(self, worker: Worker, times: float, seconds: float) -> None:
+        """It has measured that itself, before any task has ended. It counts for so long."""
+        worker.pace, worker.one_slow_task = max(worker.pace, times * self._typical), False
+        worker.pace_lapses = self._cluster.now + seconds
+        self._judge_pace(worker)
+
     def lags(self, worker: Worker) -> bool:
         """This never lapses, since it costs a worker only the tasks that others are free for."""
         return worker.pace >= LAGGING * self._typical

@@ -85,6 +85,12 @@ def may_move(cluster: Cluster, task: Task, source: Worker, target: Worker) -> bo
     return is_welcome and not task.reserves and eligible(cluster, task, target)
 
 
+def may_flee(cluster: Cluster, task: Task, target: Worker) -> bool:
+    """As `may_move`, from a worker so slow that its user's preference for it counts for nothing."""
+    is_free = not (task.reserves or cluster.steered.get(task.key) or avoids(cluster, task, target))
+    return is_free and eligible(cluster, task, target)
+
+
 def width_of(task: Task) -> int:
     """The slots that it takes."""
     return max(ceil(resources_of(task).get(SLOTS, 1)), 1)

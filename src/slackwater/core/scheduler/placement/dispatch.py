@@ -10,6 +10,7 @@ from typing import Literal
 from slackwater.core.scheduler.placement import locality, tuning
 from slackwater.core.scheduler.placement.backlogs import Backlogs
 from slackwater.core.scheduler.placement.constraints import avoids, may_move, preferred, tied_to
+from slackwater.core.scheduler.placement.crawlers import Crawlers
 from slackwater.core.scheduler.placement.estimate import ending, longest_unbroken
 from slackwater.core.scheduler.placement.express import Express
 from slackwater.core.scheduler.placement.filling import Assignment, Filling
@@ -64,6 +65,7 @@ class Placement:
         self.awards, self.pacing, self.remove = filling.awards, filling.pacing, filling.leave_window
         self.tails = tails = Tails(cluster, self._shares, self._backlogs, self._stealing)
         self._levelling = Levelling(cluster, self._shares, self._lanes, self._backlogs, tails.keeps)
+        self.crawlers = Crawlers(cluster, self._backlogs, self._stealing)
         self._express = Express(cluster, self._shares, self._backlogs)
         self.turns = Turns()
         size_windows(cluster)

@@ -9,7 +9,7 @@ from itertools import chain, islice
 from math import inf
 
 from slackwater.core.scheduler.placement.backlogs import Backlogs
-from slackwater.core.scheduler.placement.constraints import may_move
+from slackwater.core.scheduler.placement.constraints import may_flee, may_move
 from slackwater.core.scheduler.placement.estimate import ending, missing_bytes
 from slackwater.core.scheduler.placement.lanes import hot_inputs
 from slackwater.core.scheduler.placement.queues import rank
@@ -157,6 +157,8 @@ class Stealing:
         victim, thief = self.recalled.pop(task.key, (None, None))
         if victim is None or thief is None or not thief.open:
             return None
+        if victim.slow and may_flee(self._cluster, task, thief):
+            return thief
         return thief if may_move(self._cluster, task, victim, thief) else None
 
     def _try(self, victims: _Victims, thief: Worker) -> bool:
