@@ -11,7 +11,9 @@ tell that a new file has the old bytes. A task's own tasks have another age.
 
 The client says which version. It reads the modules that its pickles name, and all that those import,
 and puts them in the job's kit as its *edition*. A task that has the same file runs those bytes, from
-the disk if they are still there. Kits were stored, sent and inherited by nested clients already.
+the disk if they are still there. Kits were stored and sent already. A first version also had
+workers write this one to disk, like the others, so a full disk would have failed plain jobs. It now
+goes to the process in its context, from which a task's own client takes it.
 
 | Option | Outcome |
 |---|---|

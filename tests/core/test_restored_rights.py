@@ -1,11 +1,15 @@
 """After a restore, what can't be shown to be current is closed or cleared."""
 
 from copy import deepcopy
+from functools import partial
 
 import pytest
+from msgspec.msgpack import encode
 
-from slackwater.protocol import recall
+from slackwater.protocol import clients, recall
 from slackwater.protocol.base import Rejected
+from slackwater.protocol.kits import Kit
+from slackwater.protocol.stamps import REMEMBERED_NAMES
 from tests.core.desk import Desk
 from tests.core.test_access import NEW, OLD, operator, started
 from tests.core.test_restored import memory, served
@@ -84,3 +88,19 @@ def test_a_token_that_was_ended_after_the_backup_stays_ended_with_no_worker_left
     desk.journal = backup
     (keys := desk.restored().machine.durable.keys).give(OLD)
     assert OLD not in keys.tokens
+
+
+def test_a_kit_outlives_a_restore_after_more_changes_than_workers_remember():
+    client = (desk := served(Desk(), 1)).client(1)
+    submit = partial(clients.Submit, kit=encode(kit := Kit(edition=b"sources")))
+    assert (
+        client.change(submit, 0, "job", 0, ["group"], [spec := client.spec()], [spec.key]) is None
+    )
+    desk.wait(1)
+    backup = deepcopy(desk.journal)
+    for number in range(REMEMBERED_NAMES + 2):
+        client.change(clients.UploadFile, f"{number}.py", b"")
+    desk.wait(1)
+    remembered, desk.journal = memory(desk), backup
+    desk = served(desk.restored(), 2, stamps=remembered)
+    assert list(desk.machine.durable.files.kits.values()) == [kit]

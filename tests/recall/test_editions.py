@@ -7,12 +7,15 @@ from pathlib import Path
 
 import dask
 import pytest
+from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from slackwater.client import editions
 from slackwater.client.editions import MOST_TEXT, Edition
 from slackwater.config.limits import MAX_BATCH_TASKS
-from slackwater.protocol.kits import read_edition
+from slackwater.core.worker.files import PLAIN, Files
+from slackwater.protocol.kits import KIT_FILE, Kit, read_edition
+from slackwater.protocol.tasks import File, Run
 from slackwater.serialization import serialize
 from slackwater.serialization.picklers import NAMED
 
@@ -67,9 +70,9 @@ def test_work_with_none_of_the_users_modules_has_no_edition():
 
 def test_an_edition_is_read_again_only_after_an_edit(project, tmp_path):
     first = edition_of(project.rate)
-    assert first.renewed(b"").packed == first.packed
+    assert first.renewed().packed == first.packed
     (tmp_path / "old_rates_b.py").write_text("RATE = 2")
-    assert b"RATE = 2" in [each.text for each in read_edition(first.renewed(b"").packed).files]
+    assert b"RATE = 2" in [each.text for each in read_edition(first.renewed().packed).files]
 
 
 def test_a_later_batch_of_a_graph_brings_its_own_modules(desk):  # noqa: F811
@@ -190,3 +193,11 @@ def test_a_first_import_after_an_edit_runs_the_jobs_version_of_a_module_that_its
         desk.await_arrival(job := desk.client.submit(lambda e: __import__(e).RATE, "old_rates"))
         desk.module("RATE = 22")
     assert is_told(job) or job.result() == 1
+
+
+def test_an_edition_needs_no_room_on_a_workers_disk():
+    files = Files((effects := []).append)
+    files.add(File(KIT_FILE, encode(Kit(edition=b"sources")), 7))
+    run = Run(1, 0, b"", [], 1, 0, 0, False, 0, files=7)
+    assert not (files.holds_up(run) or effects)
+    assert (files.edition_of(run), files.outfit_of(run)) == (b"sources", PLAIN)

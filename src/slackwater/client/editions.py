@@ -61,9 +61,9 @@ class Edition(NamedTuple):
     restart: int = 0
     packed: bytes = b""
 
-    def renewed(self, kit: bytes) -> Edition:
+    def renewed(self) -> Edition:
         """For a new job."""
-        inherited = _edition_in(kit) if kit else b""
+        inherited = module_copies.edition
         if inherited == self.inherited and all(map(self._is_current, self.files)):
             return self
         parents = read_edition(inherited)
@@ -140,11 +140,6 @@ def _packed(files: Mapping[str, _File], restart: int) -> bytes:
         room -= size * fits
         sources.append(source if fits else replace(source, text=None))
     return packed_edition(Sources(sorted(sources, key=lambda each: each.path), restart))
-
-
-@lru_cache(maxsize=8)
-def _edition_in(kit: bytes) -> bytes:
-    return read_kit(kit).edition
 
 
 @lru_cache(maxsize=8)

@@ -80,8 +80,8 @@ class Kits:
         packages: dict[str, Package] = {}
         for package in (package for each in reversed(layers) for package in each.packages):
             packages.setdefault(package.name, package)
-        kit = Kit(dict(sorted(variables.items())), list(packages.values()), layers[0].edition)
-        return encode(kit) if variables or packages or kit.edition else b""
+        kit = Kit(dict(sorted(variables.items())), list(packages.values()))
+        return encode(kit) if variables or packages else b""
 
 
 @contextmanager

@@ -68,6 +68,7 @@ class Context(Record):
     keeps_installed: bool = False  # it is everyone's base, and some users have their own tokens
     is_for_call: bool = False  # in a base; or else it is for plugins
     is_home: bool = False  # it is a base, though this is for an ordinary task
+    edition: bytes = b""  # as in its Kit
 
 
 Equipment = tuple[int, tuple[int, ...]]  # a task's slots, and the numbers of its GPUs

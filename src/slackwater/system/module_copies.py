@@ -22,6 +22,7 @@ MARK, MILLISECOND = 577_219, 10**6
 
 # In a task process:
 running: dict[str, bytes] = {}  # the source of each of the user's own modules, by its path
+edition = b""  # that of its task's job
 uploads: tuple[str, ...] = ()  # the worker's folder for those
 
 Versions = tuple[tuple[str, int], ...]  # paths, each with the time of its last change

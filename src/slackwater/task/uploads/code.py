@@ -8,11 +8,10 @@ import importlib.util
 import os
 import sys
 from collections.abc import Iterator
-from functools import lru_cache
 
 from slackwater import program
 from slackwater.protocol.kits import KIT_FILE, Kit, read_kit
-from slackwater.protocol.slots import INSTALLED, Context, Execute
+from slackwater.protocol.slots import INSTALLED, Context
 from slackwater.task.process import s3_models
 from slackwater.task.uploads.on_disk import OnDisk
 from slackwater.task.uploads.reads import Reads
@@ -44,8 +43,6 @@ class Code:
     def __init__(self, folder: str) -> None:
         self._folder = os.path.abspath(folder)
         self._files: tuple[str, ...] = ()
-        self._of_last_task: tuple[str, ...] = ()  # its files
-        self._edition = b""  # in their kit
         self._sources: dict[str, str] = {}  # the file that each top-level module comes from
         self._in_use: list[str] = []  # the files, without those whose one module is hidden
         self._roots: set[str] = set()  # those that have modules inside: archives and plain folders
@@ -76,7 +73,7 @@ class Code:
 
         What set-up has imported runs again only if it is edited, or uploaded again after its data.
         """
-        if (files := self.shipped(files)) == self._files:
+        if files == self._files:
             return
         gone = [each for each in _own(self._files) if not (each in files or _is_kit(each))]
         newest = {os.path.basename(each): each for each in reversed(files)}
@@ -155,19 +152,8 @@ class Code:
         """With its path, if there is one."""
         if not (files and _is_kit(files[0])):
             return Kit(), ""
-        return _kit_at(path := os.path.join(self._folder, files[0])), path
-
-    def shipped(self, files: tuple[str, ...]) -> tuple[str, ...]:
-        """Without a kit that has only an edition, which puts nothing on the import path."""
-        kit, path = self.kit_of(files)
-        return files[1:] if path and not (kit.variables or kit.packages) else files
-
-    def begin_task(self, order: Execute, former: Context) -> bool:
-        """False if this process has a module in another version than the task's."""
-        if (files := (order.context or former).code) is not self._of_last_task:
-            self._of_last_task, self._edition = files, self.kit_of(files)[0].edition
-        self.on_disk.use(self._edition)
-        return self.on_disk.begin_task(order.submitted)
+        with open(path := os.path.join(self._folder, files[0]), "rb") as file:
+            return read_kit(file.read()), path
 
     def _are_copies(self, one: str | None, other: str | None) -> bool:
         """A small upload may also be in its client's kit, which tasks have and set-up does not."""
@@ -277,13 +263,6 @@ def _own(files: tuple[str, ...]) -> tuple[str, ...]:
 
 def _is_kit(file: str) -> bool:
     return file.endswith(KIT_FILE)
-
-
-@lru_cache(maxsize=4)
-def _kit_at(path: str) -> Kit:
-    """Its folder is named by its digest."""
-    with open(path, "rb") as file:
-        return read_kit(file.read())
 
 
 def _modules_in(path: str, is_root: bool) -> dict[str, bool]:

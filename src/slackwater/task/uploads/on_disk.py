@@ -67,7 +67,7 @@ class OnDisk:
         self.on_import: Callable[[str], object] = str  # is told each top-level name
         module_copies.uploads = os.path.abspath(folder), os.path.realpath(folder)
         self._copies = Copies(os.path.abspath(folder))
-        self._edition, self._sources = b"", dict[str, Source]()  # by either of their paths
+        self._sources: dict[str, Source] = {}  # of the edition, by either of their paths
         self._restart = 0  # the task's client's latest
         self._set_up_after: set[int] = set()  # the restarts that a call of `run` has followed
         self._reloaded_for = 0  # the restart, in a process that has lost some set-up by that
@@ -85,16 +85,16 @@ class OnDisk:
         """A new fork would have the same."""
         self._own, self._roots, self._since, self._until = {}, {}, -inf, inf
 
-    def use(self, edition: bytes) -> None:
-        """That of the next task."""
-        if edition != self._edition:
+    def _use(self, edition: bytes) -> None:
+        if edition != module_copies.edition:
             sources, self._restart = (sent := read_edition(edition)).files, sent.restart
             self._sources = {e.real_path: e for e in sources} | {e.path: e for e in sources}
-            self._edition, self._until = edition, -inf
+            module_copies.edition, self._until = edition, -inf
 
-    def begin_task(self, submitted: float) -> bool:
+    def begin_task(self, submitted: float, edition: bytes) -> bool:
         """False if this process has a module in another version than the task's."""
         self._submitted = submitted
+        self._use(edition)
         roots = self._roots and {each: _time_of(each) for each in self._roots}
         if self._since <= submitted <= self._until and roots == self._roots:
             return True
@@ -173,7 +173,7 @@ class OnDisk:
                     self._mark(place)
         self._submitted = inf
         if is_set_up:  # plugins come next, with no edition
-            self.use(b"")
+            self._use(b"")
 
     def _mark(self, place: str) -> None:
         """One whose time the task has set or kept, as a copy's, only if it may be imported.

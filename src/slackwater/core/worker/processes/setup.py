@@ -108,6 +108,11 @@ class SetUp:
         return line if line and line.base is base else None
 
     def context(self, process: Process, run: Run) -> Context:
+        context = self._context(process, run)
+        edition = self._files.edition_of(run)
+        return context if edition == context.edition else replace(context, edition=edition)
+
+    def _context(self, process: Process, run: Run) -> Context:
         """A process that keeps a user's results comes to serve that user's line."""
         common, (code, refusal) = self.common, self._files.usable(run)
         if (replaced := self.everyones.replaced) and run.user in self._files.token_holders:
