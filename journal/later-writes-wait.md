@@ -50,7 +50,8 @@ compare endpoints, since there a false match would refuse a copy between two sto
 ## A killed run's request
 
 The end of a process is not the end of its requests: the kernel goes on sending. So s3fs's sockets
-have `SO_LINGER` of 0. What SeaweedFS 4.18 makes of a `PUT` that ends early, in five tries each:
+have `SO_LINGER` of 0, and [the gate gives it to a task's others](bugs/killed-runs-request-through-arrow.md)
+while it runs. That takes five system calls for each that a task sends on. What SeaweedFS 4.18 makes of a `PUT` that ends early, in five tries each:
 
 | The connection ends | With only headers sent | With some of the body |
 |---|---|---|
@@ -96,4 +97,4 @@ write to end, and then takes it over.
 Users' own writing functions, writes of two connected clients, and a rerun on another cluster.
 A write in a task's child process. Inputs that are read by a user's own function, through a view,
 or by xarray from anything but Zarr. A request that has wholly left its machine and is then delayed in the network or the
-store, and [clients other than s3fs's](bugs/killed-runs-request-through-arrow.md).
+store, and one of a task's program.

@@ -35,6 +35,12 @@ Each run lists what it clears, before each submission, since the next is ended a
 and can't show the others. A file counts only if it was there, as a header is often written only if
 it is missing, and not if it is rewritten after the tasks, which may keep their rows.
 
+A file that a task has named with one of its own random draws counts as an addition. A script that
+removes one of those is taken to remove them all, since it is ended at the first.
+
+Set-up runs on the workers, out of the driver's reach. If the script could not start over, its set-up
+takes along the digests of what the tasks changed, and the gate refuses it those files.
+
 Three things that differ between runs by no fault of the script are made the same: the cluster's size,
 the order in which `as_completed` gives futures, and fsspec's tokens. Those hold the process's id, and
 Dask's names seed its sorts, so no `set_index` of what `read_parquet` read from S3 ever matched.
@@ -68,9 +74,12 @@ takes 121 runs.
 - A clearing that the first run made only under some condition is taken to come again.
 - Each submission waits for the driver, and so does each listing of a folder. A task parses each of
   its statements, and asks PostgreSQL once for the volatile functions if a query has a call.
-- Still open: [plugins](bugs/plugin-clears-before-it-is-judged.md),
-  [random names](bugs/starting-over-repeats-a-random-name.md),
-  [counts of what is left](bugs/resumed-script-counts-what-is-left.md) and
+- A script that reads a file before the tasks that change it can't resume, even if it only prints
+  what it read. A resumed run has an audit hook, and asks once a submission about what it has read.
+- Set-up that removes files is refused if its first run had none to remove, and tasks added to them.
+- Still open: [set-up that clears a table](bugs/set-up-clears-a-table-before-it-is-judged.md),
+  [names made of the time](bugs/starting-over-repeats-a-random-name.md),
+  [counts in a table](bugs/resumed-script-counts-what-is-left.md) and
   [a script that had ended](bugs/ended-script-runs-again.md).
 - Stored: `Submit.notes` and `Submit.dropped`, and six fields of a script's row. Older rows need no
   conversion.

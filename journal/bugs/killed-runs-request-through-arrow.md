@@ -1,12 +1,14 @@
 # A killed run's request can arrive late through any client but s3fs's
 
-Status: open
+Status: fixed
 
 - **Found by:** reading the fix for s3fs
 - **Showed as:** Not seen on a cluster. With `filesystem="arrow"`, a killed writer's connection is
   closed in order and not reset, so its kernel goes on sending.
 - **Cause:** [As for s3fs](killed-runs-request-arrives-late.md). Arrow makes its sockets in C++,
-  where no option reaches them. GCS's and Azure's clients are not changed either.
-- **Fix:** None yet. Whoever kills a task could first set `SO_LINGER` on its sockets, through
-  `pidfd_getfd`.
-- **Test:** `tests/objects/test_uploads.py::test_a_killed_writer_sends_nothing_more[arrow]`
+  where no option reaches them. GCS's and Azure's clients were not changed either.
+- **Fix:** The gate gives any connection of a task's process a linger of 0 at its first send, and
+  takes that back as it is closed or the task ends. So only a death drops what is unsent, whoever
+  causes it. `pidfd_getfd` would have missed deaths by a lease, or with the worker. A task's
+  programs are left as they are, since one may end without closing.
+- **Test:** `tests/task/test_killed_senders.py`

@@ -89,14 +89,7 @@ def test_an_option_that_is_not_listed_leaves_the_upload_to_s3fs(store, option):
     assert [each[2] for each in store.asked("PUT")] == [{}]
 
 
-WRITERS = {
-    "s3fs": "s3fs.S3FileSystem(key='dummy', secret='dummy', endpoint_url=url).pipe('b/k', b'x')",
-    "arrow": "pyarrow.fs.S3FileSystem(access_key='dummy', secret_key='dummy', region='us-east-1', "
-    "endpoint_override=url).open_output_stream('b/k').close()",
-}
-THROUGH_ARROW = pytest.mark.xfail(
-    strict=True, reason="journal/bugs/killed-runs-request-through-arrow.md"
-)
+WRITER = "s3fs.S3FileSystem(key='dummy', secret='dummy', endpoint_url=url).pipe('b/k', b'x')"
 
 
 def test_a_writers_headers_never_travel_alone():
@@ -120,12 +113,11 @@ def test_a_writers_headers_never_travel_alone():
     assert first[0].startswith(b"PUT") and first[0].endswith(b"\r\n\r\nrows")
 
 
-@pytest.mark.parametrize("kind", ["s3fs", pytest.param("arrow", marks=THROUGH_ARROW)])
-def test_a_killed_writer_sends_nothing_more(kind):
+def test_a_killed_writer_sends_nothing_more():
     """Its connection is reset, which drops whatever its kernel has yet to send."""
     with socket.create_server(("127.0.0.1", 0)) as server:
         url = f"http://127.0.0.1:{server.getsockname()[1]}"
-        script = f"import slackwater, s3fs, pyarrow.fs; url = {url!r}; {WRITERS[kind]}"
+        script = f"import slackwater, s3fs; url = {url!r}; {WRITER}"
         env = os.environ | {"AWS_EC2_METADATA_DISABLED": "true"}
         with subprocess.Popen([sys.executable, "-c", script], env=env) as writer:
             connection, _ = server.accept()

@@ -6,11 +6,9 @@ from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from .test_old_answers import bug
 from .test_restarts import night, shared_fleet  # noqa: F401
 
 
-@bug("reading-through-async-httpx-fails-a-restart")
 def test_a_script_that_only_gets_pages_through_async_httpx_resumes(night, tmp_path):  # noqa: F811
     pytest.importorskip("httpx")
     (tmp_path / "page").write_text("1")

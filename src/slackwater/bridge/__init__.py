@@ -7,9 +7,11 @@ to the task's cluster. Every process imports this, so the client is loaded only 
 
 from __future__ import annotations
 
+import os
 import sys
 from collections.abc import Callable, Iterable, Iterator
 from functools import cache, partial, wraps
+from importlib import import_module
 from operator import attrgetter
 from types import FunctionType
 from typing import Any
@@ -35,6 +37,8 @@ _REFUSED = ("get_task_metadata", "get_task_stream")
 
 @cache
 def install() -> None:
+    if "_SLACKWATER_REPLAY" in os.environ:  # a script may change things before it makes a client
+        import_module("slackwater.task.effects.script").watch()
     after_import("dask.base", _divert_dask)
     after_import("dask.array.wrap", _open_former_ones, needed_by="dask.array.wrap")
     after_import("dask.bag.core", _divert_bags, needed_by="dask.bag")

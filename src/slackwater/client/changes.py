@@ -26,10 +26,12 @@ from slackwater.protocol import recall
 from slackwater.protocol import scripts as steps
 from slackwater.protocol.base import session_of
 from slackwater.protocol.tasks import (
+    ANY_DRAWN,
     OBJECTS,
     SERVERS,
     addition,
     digests_in,
+    drawn,
     path_digest,
     reaches,
     taken_from,
@@ -165,6 +167,8 @@ class Changes:
                 self._change(kinds.UNCLEAR, target + "/" * os.path.isdir(target))
         if kind == kinds.REMOVED and path.startswith("/"):
             self._note_cleared(path := path + "/" * os.path.isdir(path))
+        if kind == kinds.REMOVED and path_digest(drawn(os.fsencode(path))) in self._written():
+            self._note_cleared(os.fsdecode(ANY_DRAWN))
         if self._is_undone:
             self._tell_cleared()
             return

@@ -45,6 +45,7 @@ _CALL, _HAS_PLUGIN, _CHECK_PLUGIN, _WAIT_FOR_PLUGINS, _CALLBACK = (
     Remote(f"slackwater.task.setup:{name}")
     for name in ("call", "has_plugin", "check_plugin", "wait_for_plugins", "Callback")
 )
+_WITH_KEPT = Remote("slackwater.task.plugins.claims:with_kept")
 
 log = logging.getLogger(__name__)
 
@@ -57,6 +58,16 @@ class Callback:
 
     def __reduce__(self) -> Any:
         return _CALLBACK, (self.setup, _takes_worker(self.setup))
+
+
+class _WithKept:
+    """Is loaded as that plugin or function, which then may not clear the files of `digests`."""
+
+    def __init__(self, set_up: Any, digests: bytes) -> None:
+        self._arguments = set_up, digests
+
+    def __reduce__(self) -> Any:
+        return _WITH_KEPT, self._arguments
 
 
 class SettingUp(Operations):
@@ -81,6 +92,7 @@ class SettingUp(Operations):
         if type(function) is not Remote:
             replay.note_set_up((arguments, kwargs))
             set_up.note_run(self.session, (arguments, kwargs))
+            arguments = self._guarded(function), *arguments[1:]
         name = f"{funcname(function)}-{unique_token()}"
         futures: dict[str, Future[Any]] = {}
         for index, address in enumerate(self._addresses(workers)):
@@ -98,6 +110,8 @@ class SettingUp(Operations):
                     raise ClusterError(f"the worker {url} left before it ran {funcname(function)}")
                 results[url] = future.result()
             except Exception as error:
+                if type(function) is not Remote:
+                    replay.note_set_up_error(error)
                 if on_error == "raise":
                     raise
                 if on_error == "return":
@@ -120,7 +134,7 @@ class SettingUp(Operations):
         once = getattr(plugin, "idempotent", False) if idempotent is None else idempotent
         if once and any(self._run_on_those_that_stay(_HAS_PLUGIN, name).values()):
             return {}
-        content = serialize(plugin).tobytes()
+        content = serialize(self._guarded(plugin)).tobytes()
         if len(content) > MAX_FILE_BYTES:
             raise LimitExceeded(
                 f"the plugin {name} pickles to {len(content):,} bytes, and the limit is "
@@ -130,9 +144,10 @@ class SettingUp(Operations):
         self.session.commit(UploadFile(UNNUMBERED, plugin_file(name), content))
         try:
             outcomes = self._run_on_those_that_stay(_CHECK_PLUGIN, name)
-        except (Exception, KeyboardInterrupt):
+        except (Exception, KeyboardInterrupt) as error:
             with contextlib.suppress(ClusterError, ValueError):
                 self._withdraw(name)
+            replay.note_set_up_error(error)
             raise
         self._registered |= {name}
         for note in {each.pop("note", "") for each in outcomes.values()} - {""}:
@@ -160,6 +175,10 @@ class SettingUp(Operations):
             if plugin.name == name and not plugin.is_registered:
                 raise TeardownError.of(name, plugin.lost_teardowns)
         return outcomes
+
+    def _guarded(self, set_up: Any) -> Any:
+        digests = replay.at_risk(self.session)
+        return _WithKept(set_up, digests) if digests else set_up
 
     def _run_on_those_that_stay(self, function: Callable[..., Any], *args: Any) -> dict[str, Any]:
         """A worker that leaves meanwhile is no fault of a plugin's, which it gets if it returns."""

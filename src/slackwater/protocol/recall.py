@@ -96,6 +96,20 @@ class Written(_Step):
     sent: list[Key] = []  # its sessions' last keys, whose tasks may still be on their way
 
 
+class Changers(_Step):
+    """Gives, for each of these digests, the keys of the earlier runs' tasks that changed it."""
+
+    script: Key
+    run: Count
+    digests: bytes
+
+
+class AtRisk(_Step):
+    """Gives `Changed`, with nothing in it if the script could start over after its set-up."""
+
+    script: Key
+
+
 class Look(_Step):
     """Gives `Found`. What it finds in the cache is held, and what it lacks is left to the asker
     to submit, until `Taken`. Another look for any of those waits until then."""
@@ -124,7 +138,7 @@ class Clear(_Step):
     user: str = ""  # the asker's own by default
 
 
-Step = Survey | Earlier | Written | Look | Taken | List | Clear
+Step = Survey | Earlier | Written | Changers | AtRisk | Look | Taken | List | Clear
 
 
 class Surroundings(Struct):

@@ -306,7 +306,8 @@ def call(function: Callable[..., Any], with_worker: bool, /, *args: Any, **kwarg
             "is not seen, but for its environment variables, by tasks that take a result that "
             "can't be pickled, or by other users' tasks on a large value that is loaded already"
         )
-    return awaited(function(*args, **kwargs))
+    with claims.keeping(function):
+        return awaited(function(*args, **kwargs))
 
 
 def _raised(error: Exception) -> Raised:

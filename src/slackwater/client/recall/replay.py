@@ -25,10 +25,10 @@ from slackwater.client.recall.values import look_at
 from slackwater.client.session.state import Session
 from slackwater.dask_compat.diverting import divert
 from slackwater.protocol.clients import Submit
-from slackwater.protocol.recall import MOST_RECORDED, Earlier, Past
-from slackwater.protocol.scripts import CHANGES_VARIABLE, REPLAY_VARIABLE
-from slackwater.protocol.tasks import shared
-from slackwater.system.changes import REMOVED, SUBMITTED, SUBMITTING, UNCLEAR, tell_driver
+from slackwater.protocol.recall import MOST_RECORDED, AtRisk, Changed, Changers, Earlier, Past
+from slackwater.protocol.scripts import CHANGES_VARIABLE, REPLAY_VARIABLE, CannotResume
+from slackwater.protocol.tasks import path_digest, shared
+from slackwater.system.changes import GIVE_UP, REMOVED, SUBMITTED, SUBMITTING, UNCLEAR, tell_driver
 from slackwater.system.imports import after_import
 from slackwater.system.portable import after_fork
 from slackwater.system.versions import digest_of
@@ -83,6 +83,24 @@ class Replay:
                     self.notes.versions.append((digest_of(change.name), change.version))
                 if resuming := self.resuming(session):
                     resuming.check(change)
+            self._look_at_reads(session)
+
+    def _look_at_reads(self, session: Session) -> None:
+        watch, resuming = _watch(), self.resuming(session)
+        if resuming is None or not resuming.is_behind:
+            watch.reads = None
+        elif names := [watch.reads.pop() for _ in range(len(watch.reads or ()))]:
+            digests = b"".join(path_digest(os.fsencode(each)) for each in names)
+            changers = session.ask("recall", {"step": Changers(self.script, self.run, digests)})
+            for name, keys in zip(names, changers, strict=True):
+                resuming.check_read(name, keys)
+
+    def at_risk(self, session: Session) -> bytes:
+        """See `AtRisk`."""
+        with self.lock:
+            if (resuming := self.resuming(session)) is None or not resuming.is_behind:
+                return b""
+        return msgspec.convert(session.ask("recall", {"step": AtRisk(self.script)}), Changed).wrote
 
     def sign(self, submit: Submit) -> None:
         tell_driver(SUBMITTED, str(max(task.key for task in submit.tasks)))
@@ -132,10 +150,14 @@ def _name_file_systems(module: Any) -> None:
     module.AbstractFileSystem.__dask_tokenize__ = token
 
 
+def _watch() -> Any:
+    """The module, which no other client needs."""
+    return import_module("slackwater.task.effects.script")
+
+
 def _begin() -> Replay | None:
     """Only in the script's own process, and not in those that it starts."""
-    driver, *numbers = map(int, os.environ.get(REPLAY_VARIABLE, "0").split())
-    if driver != os.getppid() or not numbers:
+    if REPLAY_VARIABLE not in os.environ or not (numbers := _watch().numbers()):
         return None
     replay = Replay(*numbers)
     divert(import_module("cloudpickle.cloudpickle")._get_or_create_tracker_id, replay.name_class)
@@ -143,7 +165,6 @@ def _begin() -> Replay | None:
     divert(shutil.rmtree, overwriting.remove_tree)
     after_import("fsspec.spec", _name_file_systems)
     after_import("dask.dataframe.dask_expr.io.parquet", partial(overwriting.install, replay))
-    import_module("slackwater.task.effects.script").watch()
     after_fork(lambda: globals().update(current=None))
     return replay
 
@@ -179,6 +200,16 @@ def note_set_up(value: Any) -> None:
         digest = _digest(value)
         with current.lock:
             current.set_up = digest_of(current.set_up, digest)
+
+
+def at_risk(session: Session) -> bytes:
+    """The digests of the files that its set-up must keep."""
+    return current.at_risk(session) if current else b""
+
+
+def note_set_up_error(error: BaseException) -> None:
+    if current is not None and isinstance(error, CannotResume):
+        tell_driver(GIVE_UP, str(error))
 
 
 def _digest(value: Any) -> int:

@@ -35,6 +35,11 @@ class Resuming:
             self._added = f"it has appended to {folder}"
         self.claim(set(), set())
 
+    @property
+    def is_behind(self) -> bool:
+        """Whether it has yet to come to a task that has had a side effect."""
+        return bool(self._unclaimed)
+
     def repeats(self, names: list[bytes]) -> bytes:
         """See `Look.repeats`."""
         forms = [each[:FORM_BYTES] for each in names]
@@ -58,6 +63,11 @@ class Resuming:
         is_harmless = change.is_new and name not in self._written
         if not (is_same or is_harmless or (self._added and not change.version)):
             self.end(f"it has changed {change.name} in a way that its earlier run may not have")
+
+    def check_read(self, name: str, changers: list[int]) -> None:
+        """It would go by what is left to do, and be given the tasks that did the rest."""
+        if not self._unclaimed.isdisjoint(changers):
+            self.end(f"it has read {name}, which tasks that it has yet to come to have changed")
 
     def undone(self, why: str) -> None:
         """Its set-up has cleared what its tasks had written, so they may all run again."""

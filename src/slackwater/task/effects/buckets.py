@@ -63,7 +63,7 @@ class Buckets:
             if self._effects.replays and operation_name in _UPLOADING:
                 return _as_if_uploaded(api_params)
             server = _server(client.meta.endpoint_url)
-            self._announce(operation_name, api_params)
+            self._announce(client, operation_name, api_params)
             for named in self._at_risk(server, operation_name, api_params):
                 try:
                     self._check(named, call(client, "HeadObject", named))
@@ -83,7 +83,7 @@ class Buckets:
             if self._effects.replays and operation_name in _UPLOADING:
                 return _as_if_uploaded(api_params)
             server = _server(client.meta.endpoint_url)
-            self._announce(operation_name, api_params)
+            self._announce(client, operation_name, api_params)
             for named in self._at_risk(server, operation_name, api_params):
                 try:
                     head = await call(client, "HeadObject", named)
@@ -96,7 +96,7 @@ class Buckets:
 
         module.AioBaseClient._make_api_call = check_and_call
 
-    def _announce(self, operation: str, request: Any) -> None:
+    def _announce(self, client: Any, operation: str, request: Any) -> None:
         for each in _changed_by(operation, request):
             self._will_change(_path(each))
 

@@ -1,24 +1,53 @@
-"""Finds the connections of Python's whose requests no hook reads, such as those to Redis."""
+"""Finds the connections whose requests no hook reads, such as those to Redis.
+
+That depends on who opens one. Python's own sockets are asked here, and the gate asks for those of
+uvloop and of databases' drivers.
+"""
 
 from __future__ import annotations
 
+import ctypes
 import sys
 from collections.abc import Callable
-from functools import partial
+from contextvars import ContextVar
+from functools import partial, wraps
 from types import FrameType
 from typing import Any
 
+from slackwater.system import writes
 from slackwater.system.imports import after_import
 
-_PLUMBING = "socket", "ssl", "asyncio", "selectors"
-# Their requests are seen from above, or go to the cluster.
-_READ = "http", "urllib3", "aiohttp", "aiohappyeyeballs", "httpcore", "slackwater"
+_PLUMBING = "socket", "ssl", "asyncio", "selectors", "uvloop"
+# Their requests are seen from above, go to the cluster, or are lines of a log.
+_READ = (
+    *("http", "urllib3", "aiohttp", "aiohappyeyeballs", "httpcore", "psycopg2"),
+    *("slackwater", "logging"),
+)
+_is_for_httpx = ContextVar("is_for_httpx", default=False)  # which connects in tasks of anyio's
 
 
 def watch(note: Callable[[int], object], note_request: Callable[[], object]) -> None:
     """`note` gets each one's descriptor, before it connects. The other hears of httpx's changes."""
     after_import("socket", partial(_install, note), needed_by="socket")
     after_import("httpcore._models", partial(_watch_httpx, note_request), needed_by="httpcore")
+    after_import("httpcore._backends.auto", _watch_async_httpx, needed_by="httpcore")
+
+    def judge(descriptor: int) -> None:
+        if not _is_read(callers(sys._getframe().f_back)):
+            note(descriptor)
+
+    callback = ctypes.CFUNCTYPE(None, ctypes.c_int)(judge)
+    ctypes.pythonapi.Py_IncRef(ctypes.py_object(callback))  # for as long as the gate may call it
+    writes.gate().slackwater_judge_through(callback)
+
+
+def callers(frame: FrameType | None) -> list[str]:
+    """The packages of that frame and those that led to it."""
+    packages = []
+    while frame is not None:
+        packages.append(str(frame.f_globals.get("__name__")).partition(".")[0])
+        frame = frame.f_back
+    return packages
 
 
 def _watch_httpx(note_request: Callable[[], object], module: Any) -> None:
@@ -32,25 +61,40 @@ def _watch_httpx(note_request: Callable[[], object], module: Any) -> None:
     module.Request.__init__ = make_and_note
 
 
+def _watch_async_httpx(module: Any) -> None:
+    def marked(connect: Callable[..., Any]) -> Callable[..., Any]:
+        @wraps(connect)
+        async def mark_and_connect(*args: Any, **kwargs: Any) -> Any:
+            former = _is_for_httpx.set(True)
+            try:
+                return await connect(*args, **kwargs)
+            finally:
+                _is_for_httpx.reset(former)
+
+        return mark_and_connect
+
+    for name in "connect_tcp", "connect_unix_socket":
+        setattr(module.AutoBackend, name, marked(getattr(module.AutoBackend, name)))
+
+
 def _install(note: Callable[[int], object], module: Any) -> None:
-    def watched(connect: Callable[..., Any]) -> Callable[..., Any]:
-        def note_and_connect(link: Any, address: Any) -> Any:
-            is_tcp = link.family != module.AF_UNIX and link.type == module.SOCK_STREAM
-            if is_tcp and not _is_read(sys._getframe().f_back):
-                note(link.fileno())
-            return connect(link, address)
+    """Datagrams to another machine are taken for lookups and metrics, as nothing confirms them."""
 
-        return note_and_connect
+    def watched(reach: Callable[..., Any]) -> Callable[..., Any]:
+        def note_and_reach(link: Any, *args: Any) -> Any:
+            if (is_local := link.family == module.AF_UNIX) or link.type == module.SOCK_STREAM:
+                packages = callers(sys._getframe().f_back)
+                if not (_is_read(packages) or (is_local and "multiprocessing" in packages[:2])):
+                    note(link.fileno())
+            return reach(link, *args)
 
-    for name in "connect", "connect_ex":
+        return note_and_reach
+
+    for name in "connect", "connect_ex", "sendto":
         setattr(module.socket, name, watched(getattr(module.socket, name)))
 
 
-def _is_read(frame: FrameType | None) -> bool:
+def _is_read(packages: list[str]) -> bool:
     """SQLAlchemy shows the statements of any driver below it."""
-    packages = []
-    while frame is not None:
-        packages.append(str(frame.f_globals.get("__name__")).partition(".")[0])
-        frame = frame.f_back
     opener = next((each for each in packages if each not in _PLUMBING), "")
-    return opener in _READ or "sqlalchemy" in packages
+    return opener in _READ or "sqlalchemy" in packages or _is_for_httpx.get()

@@ -17,6 +17,7 @@ from __future__ import annotations
 import contextlib
 import ctypes
 import os
+import re
 from collections.abc import Iterator
 from contextvars import ContextVar
 from functools import partial, wraps
@@ -27,9 +28,11 @@ from urllib.parse import urlsplit
 from slackwater.protocol.base import REPLAYS, Fence
 from slackwater.protocol.slots import stand_ins_of
 from slackwater.protocol.tasks import (
+    ANY_DRAWN,
     MOST_WROTE,
     SERVERS,
     addition,
+    drawn,
     path_digest,
     service,
     taken_from,
@@ -64,11 +67,10 @@ _CACHES = ("\n/dev/", "\n{home}/")  # it may write over these, but not remove th
 _SIGNS = ADDED, ALTERED, CLEARED = tuple(map(str.encode, writes.SIGNS))
 _LOGS = tuple(map(os.fsencode, writes.LOG_SUFFIXES))
 # A send by any other native library may be a change. Python's sockets and Arrow are watched from
-# above, and so are these drivers of databases, under SQLAlchemy and psycopg2.
-_KNOWN_SENDERS = (
-    *("/_socket.", "/uvloop/", "/libarrow"),
-    *("/libpq", "/_psycopg", "/libmariadb", "/libmysql", "odbc"),
-)
+# above, and the name service only reads. For the rest it depends on their caller: see `sockets`.
+_KNOWN_SENDERS = "/_socket.", "/libarrow", "/libnss_"
+_JUDGED_SENDERS = "/uvloop/", "/libpq", "/_psycopg", "/libmariadb", "/libmysql", "odbc"
+_DIGITS = re.compile(rb"(?=([0-9a-f]{8}))")  # the start of a draw, as `uuid` and `secrets` write it
 
 _is_guarded = ContextVar("is_guarded", default=False)
 
@@ -84,11 +86,13 @@ class Effects:
         self._preload = os.fsencode(f"LD_PRELOAD={os.environ['LD_PRELOAD'].split(' ')[0]}")
         self.made = set[object]()  # the run's own objects and tables
         self._guarded = 0  # of its effects
+        self._draws = ctypes.c_uint64.in_dll(_gate, "slackwater_draws")
         self.after_fork()
         Buckets(self)
         self._databases = Databases(self)
         listings.install()
         log_files.install()
+        after_import("platform", _exempt_uname, needed_by="platform")
         sockets.watch(_gate.slackwater_watch_socket, partial(writes.note_changed, writes.ADDED))
         after_import(name := "fsspec.implementations.cache_metadata", self._watch_indexes, name)
         for module, names in _SENDERS.items():
@@ -101,6 +105,7 @@ class Effects:
         _fill(page.cache_paths, self._caches)
         _fill(page.log_suffixes, _listed(*writes.LOG_SUFFIXES))
         _fill(page.known_senders, _listed(*_KNOWN_SENDERS))
+        _fill(page.judged_senders, _listed(*_JUDGED_SENDERS))
         page.sets_up, page.preload = 0, self._preload
         page.address = os.fsencode(f"{GATE_VARIABLE}={os.environ[GATE_VARIABLE]}")
 
@@ -114,7 +119,7 @@ class Effects:
             page.effects = page.files_left = page.has_appended = page.has_sent = 0
             ctypes.memset(page.made, 0, ctypes.sizeof(page.made))
         self.made.clear()
-        self._guarded = page.sent_to = 0
+        self._guarded = page.sent_to = self._draws.value = 0
         if not sets_up:
             page.changed.size = 0
         page.sets_up = sets_up
@@ -147,6 +152,8 @@ class Effects:
         """Whether it had any."""
         page = self._allowance.page
         page.sets_up = 0
+        if page.sent_to:
+            _gate.slackwater_keep_sending()
         if page.fence and not self.has_replayed:
             _gate.slackwater_free_maps()
             page.fence = Fence.NONE
@@ -178,16 +185,31 @@ class Effects:
         if not (page.effects or page.has_appended or logs or sets_up):
             names = list(filter(self._is_in_cache, names))
         if sets_up:
-            return _packed([*names, *databases], signed[CLEARED], is_cut)
+            return _packed([*names, *databases], [*map(addition, sorted(signed[CLEARED]))], is_cut)
         added = signed[ADDED].copy()
         if signed[ALTERED]:  # what it has read first may have been carried over
             added |= signed[ALTERED].intersection(page.read.listed())
         added.update(databases if page.effects else ())
         added.update([b""] if is_cut and (page.has_appended or page.has_sent) else ())
+        at_random = list(filter(self._is_drawn, names)) if self._draws.value else []
         names += [SERVERS.encode()] * (b"" in added)
         names = [each for name in (*names, *databases) for each in with_folders(name)]
         names += (taken_from(e.rpartition(b"/")[0]) for e in signed[CLEARED] if e[:1] == b"/")
-        return _packed(names, set() if is_repeatable else added, is_cut)
+        additions = [*map(addition, sorted(added)), *(addition(e, ANY_DRAWN) for e in at_random)]
+        return _packed([*names, *map(drawn, at_random)], [] if is_repeatable else additions, is_cut)
+
+    def _is_drawn(self, name: bytes) -> bool:
+        """Whether it has left a file or an object whose name has one of its own random draws, so
+        that a repeat would add another. What is directly in the temporary folder is no output."""
+        starts = (e.start() for e in _DIGITS.finditer(name) if _has_drawn(e[1]))
+        if (start := next(starts, None)) is None:
+            return False
+        if not (path := os.fsdecode(name)).startswith("/"):
+            return any(isinstance(each, tuple) and each[1] == path for each in self.made)
+        folder = os.fsdecode(name[:start].rpartition(b"/")[0])
+        is_scratch = folder == os.path.realpath(os.environ.get("TMPDIR") or "/tmp")
+        is_scratch |= any(each in f"\n{path}\n" for each in (*self._free, _DRAFTS))
+        return not (is_scratch or self._is_in_cache(name)) and os.path.isfile(path)
 
     def _is_in_cache(self, path: bytes) -> bool:
         """It marks no task, but a script may keep its output there."""
@@ -281,8 +303,26 @@ class Effects:
         setattr(getattr(module, kind), name, note_and_send)
 
 
-def _packed(names: list[bytes], added: set[bytes], is_cut: bool) -> bytes:
-    wrote = b"".join([*map(path_digest, dict.fromkeys(names)), *map(addition, sorted(added))])
+def _exempt_uname(platform: Any) -> None:
+    """`platform` asks that program for the processor, as h5py is imported. It changes nothing."""
+
+    def ask() -> str | None:
+        import subprocess
+
+        how: Any = {"env": {"PATH": os.environ.get("PATH", os.defpath)}, "capture_output": True}
+        with writes.exempt(), contextlib.suppress(OSError):  # and without the gate's variables
+            return os.fsdecode(subprocess.run(["uname", "-p"], check=False, **how).stdout).strip()
+        return None
+
+    platform._Processor.get_linux = ask
+
+
+def _has_drawn(digits: bytes) -> bool:
+    return bool(_gate.slackwater_has_drawn(bytes.fromhex(digits.decode())))
+
+
+def _packed(names: list[bytes], added: list[bytes], is_cut: bool) -> bytes:
+    wrote = b"".join([*map(path_digest, dict.fromkeys(names)), *added])
     if is_cut or len(wrote) > MOST_WROTE:
         return path_digest(b"") + addition() * bool(added)
     return wrote

@@ -16,8 +16,9 @@ import os
 import re
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, TypeVar
 
+from slackwater.protocol.tasks import digests_in, path_digest
 from slackwater.system import writes
 from slackwater.system.gate_page import Page
 from slackwater.system.imports import after_import
@@ -31,6 +32,13 @@ _DELETES = (
     "delete {}. Declare scope = 'worker' to run it once for a worker, or scope = 'process' if "
     "that is safe"
 )
+_CLEARS = (
+    "it can't resume, as its plugin or its call of `run` would clear {}, which its tasks have "
+    "changed, nor start over, as that could repeat what they did. The file was left as it is. "
+    "Check what they did, and submit a script for the rest"
+)
+
+T = TypeVar("T")
 
 
 @dataclass(slots=True)
@@ -46,6 +54,41 @@ class _Teardown:
 
 
 _running: list[_Teardown] = []
+_kept: tuple[object, bytes] = None, b""  # the set-up that was loaded last, with what it must keep
+
+
+def with_kept(set_up: T, digests: bytes) -> T:
+    """What loads a plugin or a function of a script that resumes, and could not start over."""
+    global _kept
+    _kept = set_up, digests
+    return set_up
+
+
+@contextlib.contextmanager
+def keeping(set_up: object) -> Iterator[None]:
+    """Within the block, emptying, replacing or removing a file that it must keep is refused."""
+    global _kept
+    (loaded, packed), _kept = _kept, (None, b"")
+    if loaded is not set_up:
+        yield
+        return
+    from slackwater.protocol.scripts import CannotResume
+
+    digests, refused = set(digests_in(packed)), list[bytes]()
+
+    def is_kept(name: bytes) -> bool:
+        names = name, os.path.realpath(name), name + b"/"
+        if is_so := not digests.isdisjoint(map(path_digest, names)) and os.path.lexists(name):
+            refused.append(name)
+        return is_so
+
+    _gate.slackwater_keep_through(_held := ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_char_p)(is_kept))
+    try:
+        yield
+    finally:
+        _gate.slackwater_keep_through(None)
+        if refused:
+            raise CannotResume(_CLEARS.format(refused[0].decode(errors="replace")))
 
 
 @contextlib.contextmanager

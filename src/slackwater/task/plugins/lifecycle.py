@@ -341,6 +341,7 @@ class Plugins:
             applied.teardown = applied.teardown or _leave_to_python
         later = self._later_changes(earlier) if earlier and self._is_fork else {}
         with contextlib.ExitStack() as stack:
+            stack.enter_context(claims.keeping(plugin))
             if self._is_fork:
                 if applied.teardown or applied.scope == "process":
                     applied.worker = self._process_worker()

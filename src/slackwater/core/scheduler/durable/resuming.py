@@ -63,27 +63,27 @@ class Resuming:
         if script.removals or reaches(digests_in(script.changed), self.written(key)):
             self.undo(key, _MEANWHILE)
         script = self._rows[key]
-        if script.first_run <= script.runs:
-            return ""
-        if once := self._begun_once(key):
-            harm = f"the `once` task {once}"
-        elif adder := self._adder(key):
-            harm = f"the rows or requests of {adder}, which the script was not seen to clear"
-        else:
+        if script.first_run <= script.runs or not (harm := self.harm(key, set())):
             return ""
         return (
             f"It can't resume, as {script.undone}, and starting over could repeat {harm}. Check "
             "what that did, and submit a script for the rest"
         )
 
+    def harm(self, key: int, also_cleared: set[bytes]) -> str:
+        """What starting over could repeat."""
+        if once := self._begun_once(key):
+            return f"the `once` task {once}"
+        adder = self._adder(key, also_cleared.union(digests_in(self._rows[key].cleared)))
+        return adder and f"the rows or requests of {adder}, which the script was not seen to clear"
+
     def adds(self, key: int) -> bool:
         """Whether that task was seen to do what a repeat would add to."""
         return bool(additions_in(self._cluster.wrote.get(key, b"")))
 
-    def _adder(self, key: int) -> str:
+    def _adder(self, key: int, cleared: set[bytes]) -> str:
         """Something that has added to what the script does not clear."""
         record, wrote = self._durable.named.records.get(key), self._cluster.wrote
-        cleared = set(digests_in(self._rows[key].cleared))
         for named in record.batches.values() if record else ():
             for each in filter(wrote.__contains__, named.batch.keys):
                 if any(map(cleared.isdisjoint, additions_in(wrote[each]))):

@@ -27,6 +27,7 @@ MOST_SAVED, LEAST_SAVED = 256 * MIB, 64 * KIB  # of what one fetches, in all and
 # For which a task that was running when its script was lost may go on, before the next run begins.
 # The second is for one that a new run would repeat a part of.
 GRACE_SECONDS, ACTING_SECONDS = 10.0, 3_600.0
+MOST_AT_RISK = 100_000  # digests, which travel with a plugin
 
 UNRECORDED = "it submitted tasks from another process, or more than the scheduler can keep track of"
 BY_SET_UP = "its plugin or its call of `run` changed what its tasks had written"
@@ -43,6 +44,7 @@ class Index:
     first: dict[bytes, Entry] = field(default_factory=dict)
     further: dict[bytes, list[Entry]] = field(default_factory=dict)
     askers: dict[Session, None] = field(default_factory=dict)
+    changers: dict[bytes, list[int]] | None = None  # by digest, once it has read one's file
 
     def find(self, name: bytes, repeat: int) -> Entry | None:
         if not repeat:
@@ -72,6 +74,7 @@ class Heritage:
         self._acting: set[Task] = set()  # running, and known to have had an effect
         self._stopped: dict[int, set[int]] = {}  # the keys of those whose time ran out, by script
         self._orphaned: set[tuple[int, str]] = set()  # those that then raised, with their scripts
+        self._set_up_cleared: dict[int, set[bytes]] = {}  # by script, until a restart
         self._resuming = Resuming(engine.cluster, durable)
         engine.printing.heir, engine.keeping.set_up_wrote = self._heir, self._set_up_wrote
         engine.keeping.on_acted = self._acted
@@ -116,8 +119,10 @@ class Heritage:
     def _set_up_wrote(self, session: Session, wrote: bytes) -> None:
         for script in self._restartable(session):
             changed, written = digests_in(before_additions(wrote)), self._resuming.written(script)
+            cleared = [each[0] for each in additions_in(wrote) if each]
+            self._set_up_cleared.setdefault(script, set()).update(cleared)
             if self.is_own(script, session) and reaches(changed, written):
-                self._resuming.clearing(script, b"".join(e[0] for e in additions_in(wrote) if e))
+                self._resuming.clearing(script, b"".join(cleared))
                 self._resuming.undo(script, BY_SET_UP)
 
     def _acted(self, task: Task) -> None:
@@ -226,6 +231,28 @@ class Heritage:
         is_busy |= record is not None and any(job.active for job in record.jobs)
         return Changed(b"".join(sorted(self._resuming.written(script))), is_busy)
 
+    def changers(
+        self, script: int, run: int, digests: bytes
+    ) -> Generator[None, None, list[list[int]]]:
+        index, asked = (yield from self.index(script, run)), digests_in(digests)
+        if index.changers is None and not self._resuming.written(script).isdisjoint(asked):
+            found = dict[bytes, list[int]]()
+            tasks = (each[0] for _, tasks in self._standing(script, run) for each in tasks)
+            for count, task in enumerate(tasks):
+                for digest in digests_in(self._cluster.wrote.get(task.key, b"")):
+                    found.setdefault(digest, []).append(task.key)
+                if count % 1000 == 999:
+                    yield
+            index.changers = found
+        return [(index.changers or {}).get(each, []) for each in asked]
+
+    def at_risk(self, script: int) -> Changed:
+        """Its set-up is taken to clear what it did before."""
+        cleared = self._set_up_cleared.get(script, set())
+        written = self._resuming.written(script) if self._resuming.harm(script, cleared) else set()
+        kept = written if len(written) < MOST_AT_RISK else written & cleared
+        return Changed(b"".join(sorted(kept)), False)
+
     def undone(self, script: int, run: int) -> str:
         stored = self._scripts.all[script]
         return stored.undone if stored.first_run >= run else ""
@@ -313,6 +340,8 @@ class Heritage:
             self._stopped.pop(script, None)
             self._orphaned = {each for each in self._orphaned if each[0] != script}
             self._lifecycle.chores.start(self._named.let_go(self._named.records.pop(script)))
+        for script in [each for each in self._set_up_cleared if each not in self._scripts.live]:
+            del self._set_up_cleared[script]
         for script in list(self._held):
             stored, lacks_room = self._scripts.all[script], self._engine.capacity.holds_any_back
             has_begun = stored.runner and stored.runs > self._lost[script]

@@ -57,6 +57,10 @@ class Recall:
                 return (yield from self.heritage.past(script, run))
             case steps.Written(_, sent):
                 return self.heritage.changed(script, sent)
+            case steps.Changers(_, run, digests):
+                return (yield from self.heritage.changers(script, run, digests))
+            case steps.AtRisk():
+                return self.heritage.at_risk(script)
             case steps.Look():
                 return (yield from self._look(asker, step))
             case steps.Taken(number, outcomes, is_last):

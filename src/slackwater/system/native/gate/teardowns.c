@@ -57,10 +57,15 @@ static int is_older_than_task(int folder, const char *path) {
     return born.tv_sec * 1000000000 + born.tv_nsec < page->began;
 }
 
+static int (*is_kept)(const char *name); /* see `keeping` in task/plugins/claims.py */
+
+EXPORT void slackwater_keep_through(int (*function)(const char *)) { is_kept = function; }
+
 /* Comes before the call, which is refused if this is true. */
 int meets_claim(int folder, const char *path, enum change how) {
-    if (!is_teardown()) return 0;
     char name[PATH_MAX], link[PATH_MAX];
+    if (is_kept && !inside && how != ADDITION && find_name(folder, path, name) && is_kept(name)) return errno = EEXIST, 1;
+    if (!is_teardown()) return 0;
     if (!find_name(folder, path, name) || !could_hold_rows(name)) return 0;
     if (page->has_rows == REPEATING) return how == REMOVAL && is_older_than_task(folder, path) && (errno = EEXIST);
     if (!is_claimed(name, page->has_rows && how != REMOVAL) || how == ADDITION) {
@@ -85,7 +90,8 @@ EXPORT int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
     slackwater_connections++;
     struct sockaddr_storage copy;
     int family = size ? address.__sockaddr__->sa_family : AF_UNSPEC;
-    if (family == AF_INET || family == AF_INET6) watch_connection(socket, __builtin_return_address(0));
+    if (family == AF_INET || family == AF_INET6 || family == AF_UNIX)
+        watch_connection(socket, family, __builtin_return_address(0));
     if (family != AF_UNSPEC) note_peer(socket, address.__sockaddr__);
     int outcome = NEXT(connect)(socket, routed(address.__sockaddr__, size, &copy), size);
     if (outcome == 0) vet_connected(socket);

@@ -105,16 +105,17 @@ static struct iovec piece_at(const struct iovec *pieces, size_t at, size_t most)
 
 EXPORT ssize_t read(int file, void *data, size_t size) {
     if (size > READ_PIECE && !is_stored(file)) size = READ_PIECE;
-    touch_for_read(file, data, size, -1);
+    note_reading(file), touch_for_read(file, data, size, -1);
     return TRANSFER(READ_PIECE, is_stored(file), NEXT(read)(file, data + done, part));
 }
 EXPORT ssize_t pread(int file, void *data, size_t size, off_t at) {
-    touch_for_read(file, data, size, at);
+    note_reading(file), touch_for_read(file, data, size, at);
     return TRANSFER(READ_PIECE, 1, NEXT(pread)(file, data + done, part, at + done));
 }
 EXPORT ssize_t preadv2(int file, const struct iovec *pieces, int count, off_t at, int flags) {
     size_t size = size_of(pieces, count);
     int is_long = size > READ_PIECE && is_stored(file);
+    note_reading(file);
     return TRANSFER_PIECES(is_long ? READ_PIECE : WHOLE, is_stored(file),
                            (is_long ? touch_for_read(file, some->iov_base, part, AFTER(at)) : (void)0,
                             NEXT(preadv2)(file, some, number, AFTER(at), flags)));

@@ -179,6 +179,7 @@ EXPORT void *mmap(void *at, size_t size, int protection, int flags, int file, of
     int filled = writable && (shared || anonymous) && flags & (MAP_POPULATE | MAP_LOCKED);
     if ((shared || filled) && is_refused(size + page->pageable)) return MAP_FAILED;
     if (filled) settle(0, size);
+    if (!anonymous) note_reading(file);
     void *block = (void *)syscall(SYS_mmap, at, size, protection, flags, file, offset);
     int is_reserve = block != MAP_FAILED && anonymous && (int64_t)size > LEAST_RESERVE;
     if (is_reserve && !has_slack_for_huge_pages()) madvise(block, size, MADV_NOHUGEPAGE);
