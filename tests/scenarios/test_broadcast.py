@@ -1,11 +1,13 @@
 """A hot result is passed on as it arrives, so it reaches everyone in about one link's time."""
 
+from collections import Counter
+
 import pytest
 from scenarios.stage import GB, SPARSE, Stage, make, on, read
 
 from simulator.workloads import persist
 from slackwater.config.limits import MIB
-from slackwater.core.replicas.tuning import MOST_FOLLOWED, RECEIVERS
+from slackwater.core.replicas.tuning import MOBBED, MOST_FOLLOWED, RECEIVERS
 from slackwater.core.worker.following import Lag
 from slackwater.protocol.transfers import PIECE_BYTES
 
@@ -30,7 +32,7 @@ def relay_in(stage, table):
     return relays[len(relays) // 2].name
 
 
-def broadcast(stage, faults=(), spared=0, size=SIZE):
+def broadcast(stage, faults=(), spared=0, size=SIZE, most_sent=RECEIVERS + 1):
     """Returns the seconds until all but `spared` workers hold it. From 2 s on, a fault a second."""
     seconds = []
 
@@ -42,7 +44,7 @@ def broadcast(stage, faults=(), spared=0, size=SIZE):
         while len(stage.holders(table)) < len(stage.names) - spared:
             yield from client.sleep(0.05)
             assert stage.clock.now < started + 20 * ONE_LINK
-            assert max(w.sending for w in stage.cluster.workers.values()) <= RECEIVERS + 1
+            assert max(w.sending for w in stage.cluster.workers.values()) <= most_sent
             if coming and stage.clock.now > started + 2 + len(faults) - len(coming):
                 hosts = {stage.workers[name].settings.host for name in stage.holders(table)}
                 assert hosts == {"m0"}, "a partial copy is no holder"
@@ -145,6 +147,13 @@ def test_a_sender_has_longer_for_its_first_word_than_for_later_ones():
     lag.begin(0)
     lag.heard(0)
     assert lag.lags(0, None, LINK)
+
+
+@pytest.mark.parametrize("size", [2_000, MIB])
+def test_a_small_result_that_all_want_at_once_is_not_served_by_one_worker(size):
+    stage = cluster_of(30, each=4)
+    broadcast(stage, size=size, most_sent=MOBBED + RECEIVERS + 2)
+    assert max(Counter(each.source for each in stage.attempts).values()) < 2 * MOBBED
 
 
 def test_a_bad_byte_is_caught_where_it_enters_and_reaches_no_holder():

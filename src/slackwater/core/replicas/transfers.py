@@ -15,6 +15,7 @@ from slackwater.config.limits import STALL_SECONDS
 from slackwater.core.replicas.relays import Relays
 from slackwater.core.replicas.tuning import (
     HOP_SECONDS,
+    MOBBED,
     MOST_FOLLOWED,
     RECEIVERS,
     SENDERS_COMPARED,
@@ -79,7 +80,7 @@ class Transfers:
             tree.remove(worker)
             for follower in tree.followers(worker):
                 self._place(result, tree, follower, avoid=worker)
-        else:
+        elif result.size >= TREE_BYTES:
             for holder in filter(None, (sender, worker)):
                 self._share_out(result, tree, holder)
         if not result.hot and not tree.turns:
@@ -122,8 +123,7 @@ class Transfers:
             return None
         if tree is None and not result.holders and cluster.objects.of(result):
             return None
-        wanted = max(result.refs, cluster.requested_copies.get(result.key, 0))
-        if tree is None and result.size >= TREE_BYTES and (result.hot or wanted > RECEIVERS):
+        if tree is None and self._is_broadcast(result):
             # A chain takes one copy's time and all its hops; a tree takes two copies' time.
             hop = HOP_SECONDS + PIECE_BYTES / cluster.network_rate
             is_chain = len(cluster.hosts) * hop < result.size / cluster.network_rate
@@ -132,6 +132,15 @@ class Transfers:
                 if holder.alive:
                     tree.add(holder)
         return tree
+
+    def _is_broadcast(self, result: Result) -> bool:
+        """A small result costs its holder a handshake for each fetcher, if not many bytes."""
+        if result.size >= TREE_BYTES:
+            wanted = max(result.refs, self._cluster.requested_copies.get(result.key, 0))
+            return result.hot or wanted > RECEIVERS
+        if not (result.hot and result.data is None and result.holders):
+            return False
+        return all(e.sending >= MOBBED for e in islice(reversed(result.holders), SENDERS_COMPARED))
 
     def _any_holder(self, result: Result, worker: Worker) -> Worker | None:
         """None stands for the scheduler, which has literals and tiny results, and relays."""
