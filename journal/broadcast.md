@@ -15,7 +15,7 @@ machine served two others. 1 GiB took 38 s to reach 28 workers on 14 machines, w
 | Pieces down a chain of machines | 1, and a hop for each machine | Built, and the usual case |
 | Two trees that carry a half each, or a swarm | 1, and a few hops | Not built. A copy would have several senders and no single length, which repair and the checksum rely on |
 
-A hop costs one piece of 256 KiB and a delay, about 1.3 ms at 250 MiB/s. So with faster links a
+On idle machines a hop costs one piece of 256 KiB and a delay, about 1.3 ms at 250 MiB/s. So with faster links a
 chain of thousands of machines is no better than the tree, and both miss 1.5 copies' time.
 
 Simulated, 2 GB on links of 250 MiB/s, in copies' time (7.63 s). Faults strike a relay at 2 and 3 s.
@@ -60,6 +60,40 @@ itself the cause. Bytes that have come are kept, so a wrong guess costs one conn
 - **Moving at every complaint.** A random seed had a receiver go back and forth for ever between two
   copies on disk, each of which is read from its start. Now each holder is tried once, and every
   move doubles the time until the next complaint.
+
+## On a fleet
+
+The lake night's table and index, 272 MB, took 2 s to reach 32 machines and 8 to 10 s to reach 250. A hop was
+priced at 1.4 ms, so they went down a chain. On 21 real machines, neighbours in it finished 10 to 130 ms apart.
+
+Simulated on 250 machines, in seconds until half and all have both. One link needs 1.0 s. With uneven links,
+three in ten are 1.5 to 3 times slower.
+
+| Links, and the least delay of a hop | Chain | Chain, with takeovers | Tree | Tree, with takeovers |
+|---|---|---|---|---|
+| Even, 0.2 ms | 1.2, 1.4 | 1.3, 1.4 | 2.2, 2.3 | 2.2, 2.2 |
+| Uneven, 0.2 ms | 3.5, 3.7 | 3.0, 3.7 | 3.8, 4.1 | 2.9, 3.8 |
+| Even, 10 ms | 3.6, 5.9 | 2.6, 2.9 | 2.5, 2.7 | 2.5, 2.6 |
+| Uneven, 10 ms | 5.7, 8.0 | 4.0, 5.7 | 3.9, 4.3 | 3.4, 4.1 |
+| Uneven, 20 ms | 7.8, 12.1 | 5.0, 6.8 | 5.5, 6.0 | 4.5, 5.2 |
+
+So a hop is now priced at 11 ms, which gives that table a tree on more than 50 machines. And a machine that
+has finished *takes over* a receiver from behind one that has not: at the middle of the line, and then at its
+quarters. That needs no knowledge of what is slow, and costs up to one more link for each machine.
+
+A first try made the tree look twice as bad. Each of two broadcasts was expected to have half a link, so
+healthy receivers complained. And the simulator passes bytes on in runs of 90 ms, which queue at every level
+of a tree, so the table above used runs of 8 ms.
+
+**Pages.** On the 21 machines no byte moved for the first 1.2 s. Eight workers were making 2.2 GB of pages on 32
+threads, and the cores then idled while the link worked. Meanwhile 36 receivers complained, and whole machines
+went to the end of the line. Pages are now made a little ahead of the pieces, and a new sender has 0.9 s for its first word.
+
+**Dropped tables** were a wrong guess at why slots wait for copies. In that run 5 of 168 workers dropped the table or its
+index, in the last 7 s of 32 of reading, and one fetched it again, in 0.3 s. The reads waited 473 slot-seconds for
+copies, which is the broadcast's 2.8 s for each worker. On 2,000 workers, 8 to 10 s are likewise 17 to 21 of the 25 to 29%.
+
+**Reading meanwhile** was not built. A file's read is fused with its merge, so that needs another rewrite of the graph.
 
 ## What is left
 
