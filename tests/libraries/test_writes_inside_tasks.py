@@ -4,12 +4,14 @@ import os
 import signal
 import subprocess
 import sys
+import time
 
 import dask.dataframe as dd
 import pandas as pd
 import pytest
 
-from slackwater import Client
+from slackwater import Client, fire_and_forget, secede
+from tests.cluster.fleet import Fleet
 from tests.deploy.processes import eventually
 
 KILLED = """
@@ -109,3 +111,39 @@ def test_a_killed_scripts_task_begins_no_write_after_the_rerun(roomy_cluster, ou
             client.session.ask("cancel_job", {"job": job})
         eventually(lambda: not any(client.processing().values()))
     assert pd.read_parquet(out).a.tolist() == [2]
+
+
+def test_two_fired_tasks_that_write_to_one_folder_do_not_wait_for_each_other(roomy_cluster, out):
+    def export(name):
+        secede()
+        for turn in "first", "second":
+            dd.from_pandas(pd.DataFrame({"a": [1]}), 1).to_parquet(
+                out, name_function=lambda _, turn=turn: f"{name}-{turn}.parquet"
+            )
+            eventually(lambda: os.path.exists(f"{out}.go"))
+
+    with Client(roomy_cluster) as one, Client(roomy_cluster) as other:
+        fire_and_forget([one.submit(export, "one"), other.submit(export, "other")])
+        for name in "one", "other":
+            eventually(lambda name=name: os.path.exists(f"{out}/{name}-first.parquet"))
+    open(f"{out}.go", "w").close()
+    eventually(lambda: len(os.listdir(out)) == 4, 30)
+
+
+def test_a_tasks_targets_outlast_the_scheduler(tmp_path, out):
+    def part(_):
+        open(f"{out}.began", "w").close()
+        while not os.path.exists(f"{out}.go"):
+            time.sleep(0.02)
+        return pd.DataFrame({"a": [1]})
+
+    with Fleet(tmp_path) as fleet:
+        client = fleet.start(1, cap="1GiB")
+        future = client.submit(lambda: dd.from_map(part, [0], meta={"a": int}).to_parquet(out))
+        eventually(lambda: os.path.exists(f"{out}.began"))
+        fleet.kill("scheduler")
+        fleet.scheduler()
+        eventually(lambda: any(client.processing().values()) and not left(client, out))
+        future.release()
+        assert "no longer wanted" in str(left(client, out))
+        open(f"{out}.go", "w").close()

@@ -126,15 +126,25 @@ class Writers:
         return running
 
     def _why_await(self, task: Task, asker: _Asker, unwanted: Runs, is_unwanted: bool) -> str:
-        """A running task that has a write of its own there. Two that are left to finish would
-        wait for each other."""
+        """A running task that has a write of its own there. Two that are left to finish, or
+        whose clients have both gone, must not wait for each other."""
         cluster, job = self._cluster, task.group.job
         is_stopped = task.key in unwanted and unwanted[task.key][1].stopped
         above = filter(None, map(cluster.tasks.get, _submitters(cluster, task.key)))
         is_orphan = any(each.state == RUNNING and not each.needed for each in above)
         if is_stopped or ((is_orphan or task.key in unwanted) and not is_unwanted):
             return f"the task {task.name} of job {job.id}, which is no longer wanted, to end"
-        return _is_away(job) if task.needed and _unheard(cluster, job, asker) else ""
+        goes_first = is_unwanted or (asker.task < task.key and self._has_begun_alone(asker))
+        is_away = task.needed and not goes_first and _unheard(cluster, job, asker)
+        return _is_away(job) if is_away else ""
+
+    def _has_begun_alone(self, asker: _Asker) -> bool:
+        """Whether it is a task that has targets already, and no user's client that is connected."""
+        clients = filter(
+            None, map(self._cluster.sessions.get, _lineage(self._cluster, session_of(asker.task)))
+        )
+        is_attended = any(each.connected and not each.parent for each in clients)
+        return asker.task in (self._naming or ()) and not is_attended
 
     def _own_clients(self, asker: _Asker) -> Iterator[str]:
         """A client that is away may have been killed, and a later write may be its rerun's."""
