@@ -19,7 +19,7 @@ from slackwater.dask_compat.expansion.sizes import chunk_bytes, layered_parts
 from slackwater.dask_compat.marks import mark_in
 from slackwater.dask_compat.private import HLGExpr
 from slackwater.exchange.declaring import Meeting
-from slackwater.graph import aliases, bags, deals, hazards, slices, transposes
+from slackwater.graph import aliases, bags, deals, hazards, slices, tables, transposes
 from slackwater.graph.annotations import SUPPORTED, assign_options
 from slackwater.graph.batch import Batch, BuriedHandle, GraphError, Handle, Reserve, note_value
 from slackwater.graph.edges import Edges, Numbers, compact
@@ -128,6 +128,7 @@ def compile_graph(
             sizes,
             is_layered,
             is_partition,
+            is_collection and not is_layered,
             survey,
             room,
         )
@@ -166,6 +167,7 @@ class Compiled:
         sizes: Sizes | None,
         is_layered: bool,
         is_partition: bags.IsPartition | None,
+        is_frame: bool,
         survey: Survey,
         room: deals.Room,
     ) -> None:
@@ -192,8 +194,9 @@ class Compiled:
         alone = alone.repeat(len(topology.live)) if kinds is None else alone[kinds]
         self._writers, self.targets = writers, targets_of(topology, writers, choices, kinds)
         effects = np.array([*self._writers, *self._lifetimes, *procedures(topology)], np.int32)
-        ends = np.concatenate([topology.outputs, effects])
-        chains = fuse(topology.edges, topology.live, ends, apart, is_block, alone)
+        ends = np.concatenate([topology.outputs, effects, tables.stage_ends(topology)])
+        firsts = None if is_frame else tables.first_steps(topology, sizes, effects, survey, room)
+        chains = fuse(topology.edges, topology.live, ends, apart, is_block, alone, firsts)
         computed = topology.outputs[topology.live[topology.outputs]]
         sizes = None if sizes is None else sizes[chains.last]
         outputs = chains.chain[computed]

@@ -52,6 +52,7 @@ from slackwater.dask_compat.expansion.frames import (
     task_of,
 )
 from slackwater.dask_compat.lookups.planning import Indexes
+from slackwater.dask_compat.lookups.stages import StageEnd
 from slackwater.dask_compat.marks import Marked, same
 from slackwater.exchange.chunks import has_arrows_floats
 from slackwater.exchange.slices import frame_of
@@ -116,7 +117,7 @@ class Pipelines:
 
     def _is_changed(self, expr: Any) -> bool:
         is_ours = expr._name in self._plans or expr._name in self._fused
-        may_take = type(expr) in (ToParquetData, ToLines, Indexes)
+        may_take = type(expr) in (ToParquetData, ToLines, Indexes, StageEnd)
         return is_ours or (may_take and expr.operands[0]._name in self.renamed)
 
     def _tasks(self, expr: Any, at: Any) -> Iterator[Any]:
@@ -299,7 +300,8 @@ class Pipelines:
         return all(each._name == user._name for each in self._users[expr._name])
 
     def _is_sink(self, user: Any) -> bool:
-        return user._name in self._sinks or type(user) is ToLines
+        is_stage = type(user) is StageEnd and user.in_batches
+        return is_stage or user._name in self._sinks or type(user) is ToLines
 
     def _takes_spooled(self, user: Any, expr: Any, is_read: bool) -> bool:
         if type(user) is ToParquetData:

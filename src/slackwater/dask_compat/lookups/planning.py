@@ -23,6 +23,7 @@ from slackwater.dask_compat.lookups import labels, merging, series
 from slackwater.dask_compat.lookups.broadcasts import broadcast_layer
 from slackwater.dask_compat.lookups.exprs import Constant, changed, new
 from slackwater.dask_compat.lookups.sifting import sifted_sides
+from slackwater.dask_compat.lookups.stages import first_steps, staged
 from slackwater.exchange.index import LEFT, RIGHT
 
 Layer = dict[Hashable, Any]
@@ -32,9 +33,10 @@ def expressions(top: Any) -> list[Any]:
     """In place of `top.walk()`: those whose layers make up its graph."""
     found: dict[str, Any] = {}
     waiting, sifted = [top], sifted_sides(top)
+    firsts = first_steps(top)
     while waiting:
         if (expr := waiting.pop())._name not in found:
-            expr = found[expr._name] = _planned(with_cache(expr), sifted)
+            expr = found[expr._name] = _planned(staged(with_cache(expr), firsts), sifted)
             waiting += expr.dependencies()
     return list(found.values())
 
