@@ -1,6 +1,7 @@
 """One machine has no route to the bucket."""
 
 import os
+import socket
 
 import dask.dataframe as dd
 import pandas as pd
@@ -13,10 +14,23 @@ ON_THE_CUT = {"workers": ["w1"], "allow_other_workers": True}
 
 
 @pytest.fixture
-def routed(fleet, store, monkeypatch):
+def port():
+    return free_port()
+
+
+@pytest.fixture
+def deaf(port):
+    """The kernel drops new connections' packets once a listener's queue is full."""
+    address = "127.0.0.1", port
+    with socket.create_server(address, backlog=0), socket.create_connection(address):
+        yield
+
+
+@pytest.fixture
+def routed(fleet, store, port, monkeypatch):
     """A client, options that name no server, and the closed port that w1 takes for the server."""
     options = dict(store.options)
-    routes = options.pop("endpoint_url"), f"http://127.0.0.1:{free_port()}"
+    routes = options.pop("endpoint_url"), f"http://127.0.0.1:{port}"
     monkeypatch.setenv("AWS_ENDPOINT_URL", routes[0])
     fleet.scheduler()
     for index, route in enumerate(routes):
@@ -54,7 +68,6 @@ def test_its_reads_and_writes_go_to_another_machine_unless_that_repeats_somethin
         assert sorted(read.n.compute()) == list(range(8))
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="journal/bugs/arrow-without-its-bucket.md")
 def test_a_read_through_arrows_own_client_goes_to_another_machine(routed, store):
     def read():
         from pyarrow import fs
@@ -70,3 +83,21 @@ def test_a_read_through_arrows_own_client_goes_to_another_machine(routed, store)
 
     store.objects["word"] = b"here"
     assert routed[0].submit(read, **ON_THE_CUT).result(120) == b"here"
+
+
+def test_a_task_whose_packets_are_dropped_does_not_wait_for_its_timeout(routed, deaf, store):
+    client, options, _ = routed
+    options["config_kwargs"] = {"connect_timeout": 600}
+
+    def look():
+        import s3fs
+
+        return s3fs.S3FileSystem(**options).cat_file("bucket/word")
+
+    store.objects["word"] = b"here"
+    read = client.submit(look, **ON_THE_CUT)
+    assert read.result(120) == b"here"
+    frame = dd.from_pandas(pd.DataFrame({"n": range(8)}), npartitions=8)
+    frame.to_parquet("s3://bucket/parquet", storage_options=options)
+    written = dd.read_parquet("s3://bucket/parquet", storage_options=options)
+    assert sorted(written.n.compute(scheduler="sync")) == list(range(8))

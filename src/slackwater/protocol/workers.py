@@ -202,6 +202,13 @@ class Awaited(Message):
     rate: float = 0.0  # bytes a second of its prompt requests, while any was under way; or 0
 
 
+class Unanswered(Message):
+    """Running tasks whose connections have had no answer for some seconds."""
+
+    keys: list[int]  # that have changed nothing
+    storing: list[int]  # that have changed only objects
+
+
 class Acquire(Message):
     """Fetch a replica that no task here has asked for."""
 
@@ -264,7 +271,7 @@ OfExchanges = SectionSizes | Stalled
 FromStore = Locate | Fetched | Declined | Offer | Vouched | Spilled | Damaged | OfExchanges
 ToStore = Source | Acquire | Vouch | Free | Keep | Assemble | Directory | MeasureSections
 OfFolder = Stamps | HeldLocks | DeleteUnclaimed | ListUnclaimed | Inherited
-FromWatchers = Spent | Seen | Timed | Probed | Awaited | PluginState
+FromWatchers = Spent | Seen | Timed | Probed | Awaited | Unanswered | PluginState
 OfHoldings = Inventory | Bequest | Inherited | Deposited | Unserved | Intent
 OfItself = Register | Health | Heeded | Fenced | Farewell
 ToItself = WorkerWelcome | Rejected | Stop | Jury | Fence | UseStore | Deposit | IntentRecorded

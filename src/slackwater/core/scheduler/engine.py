@@ -195,7 +195,7 @@ class Engine:
             self.retries,
         )
         self.intents = Intents(cluster, facts)
-        self.misfits = Misfits(cluster, members)
+        self.misfits = Misfits(cluster, members, self.verdicts)
         outcomes.failed_on, self.retries.steer = self.misfits.failed, self.misfits.retried
         members.lost_with, outcomes.reroutes = self.misfits.lost, self.misfits.reroutes
         self.retries.enlist = gangs.add
@@ -229,6 +229,7 @@ class Engine:
             Unserved: storing.unserved,
             workers.Health: members.heartbeat,
             Spent: self.accounts.spent,
+            workers.Unanswered: self.misfits.unanswered,
             workers.Awaited: self.verdicts.heard,
             SectionSizes: self.exchanges.measured,
             Stalled: self.exchanges.stalled,

@@ -171,6 +171,10 @@ class Gate:
         return Paged(*sums, on_disk, page.paging_error, page.streams, source, has_children)
 
     @property
+    def shared(self) -> Page:
+        return self._page
+
+    @property
     def had_effect(self) -> bool:
         """While a task is loading, the count may still be its predecessor's."""
         has_acted = self._page.effects or self._page.has_appended & ADDED_ROWS

@@ -16,7 +16,9 @@ from slackwater.protocol.observing import (
     Sighting,
     Timed,
 )
+from slackwater.protocol.workers import Unanswered
 from slackwater.runtime.measures import process_tree
+from slackwater.runtime.worker.unanswered import Dialling
 from slackwater.system.cgroups import usable_cores
 from slackwater.system.cores import Cores, CoreTimes
 
@@ -34,7 +36,8 @@ class Running(NamedTuple):
 
 
 class Sightings:
-    def __init__(self, send: Callable[[Seen | Timed], None]) -> None:
+    def __init__(self, send: Callable[[Seen | Timed | Unanswered], None]) -> None:
+        self.dialling = Dialling(send)
         self._send = send
         self._cores = Cores()
         self._times: tuple[float, CoreTimes] | None = None  # with when they were read

@@ -204,6 +204,8 @@ class SlotDriver:
         if hindered := self._hindrances.measure(running):
             self._report_effects()
             self._report(hindered)
+        pages = {each.pid: each.gate.shared for each in self._processes.values() if each.is_up}
+        self._sightings.dialling.look([(e.key, e.started, pages[e.pid]) for e in running])
         self._signpost.show(self._schedulers.addresses)
         if (now := time.monotonic()) > self._tied_at + TIE_SECONDS:
             self._tied_at = now

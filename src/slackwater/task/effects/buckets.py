@@ -33,8 +33,12 @@ Use = Callable[[Any, str], None]  # given one of Arrow's S3 file systems, and a 
 
 
 def is_out_of_reach(error: BaseException) -> bool:
-    """Whether it comes of a request to which botocore got no answer, and the task has sent nothing
-    to any other port. A command to Redis, say, is seen by no hook."""
+    """Whether it comes of a connection that could not be made, or of a request to which botocore
+    got no answer, and the task has sent nothing to any other port."""
+    if (page := writes.page) is None:
+        return False
+    if page.dialled and any(isinstance(each, OSError) for each in exception_chain(error)):
+        return page.sent_to in (0, page.dialled)
     if (errors := sys.modules.get("botocore.exceptions")) is None:
         return False
     from urllib.parse import urlsplit
@@ -43,7 +47,7 @@ def is_out_of_reach(error: BaseException) -> bool:
     failed = [each for each in exception_chain(error) if isinstance(each, kinds)]
     urls = (urlsplit(str(each.kwargs.get("endpoint_url", ""))) for each in failed)
     ports = {0, *(each.port or (80 if each.scheme == "http" else 443) for each in urls)}
-    return bool(failed) and writes.page is not None and writes.page.sent_to in ports
+    return bool(failed) and page.sent_to in ports
 
 
 class Buckets:

@@ -119,7 +119,7 @@ class Effects:
             page.effects = page.files_left = page.has_appended = page.has_sent = 0
             ctypes.memset(page.made, 0, ctypes.sizeof(page.made))
         self.made.clear()
-        self._guarded = page.sent_to = self._draws.value = 0
+        self._guarded = page.sent_to = page.dialled = self._draws.value = 0
         if not sets_up:
             page.changed.size = 0
         page.sets_up = sets_up

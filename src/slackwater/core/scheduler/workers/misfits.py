@@ -12,10 +12,13 @@ from slackwater.core.scheduler.base.tuning import MOST_DOUBLINGS, SHUN_SECONDS
 from slackwater.core.scheduler.placement.constraints import avoids, candidates, eligible, tied_to
 from slackwater.core.scheduler.placement.rooms import survey_rooms
 from slackwater.core.scheduler.workers.membership import Membership
+from slackwater.core.scheduler.workers.verdicts import Verdicts
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import FORGOTTEN, Group, Task, Worker
 from slackwater.core.state.speeds import MOST_NAMED
-from slackwater.protocol.base import Failure
+from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.tasks import Leave
+from slackwater.protocol.workers import Unanswered
 
 CHOICES = 8  # workers among which a failed task's next try is placed
 MOST_FOLLOWED = 4_096  # failed tasks that are followed to their next try; the latest
@@ -23,7 +26,9 @@ LEAST_PROVEN = 4  # tasks that failed on a worker and then succeeded elsewhere
 LEAST_UNTRIED = 64  # or that were not tried again: more than a run of neighbours with bad input
 REMEMBERED_SECONDS = 600.0  # after a worker's latest failure
 MOST_REROUTES = 3  # of a task that can't reach its store, which may be down for all
+MOST_STOPS = 2  # of one that is still trying to
 MOST_FAILING = 0.4  # of the other machines; if tasks fail on more, the fault is the tasks'
+UNANSWERED = "its connection got no answer on that machine"
 
 
 @dataclass(slots=True)
@@ -51,7 +56,8 @@ class Misfits:
     only failed a group's tasks, which the other machines run, is avoided by that user's tasks.
     It may only lack what that user needs, so it takes a second user to have it shunned by all."""
 
-    def __init__(self, cluster: Cluster, membership: Membership) -> None:
+    def __init__(self, cluster: Cluster, membership: Membership, verdicts: Verdicts) -> None:
+        self._machines = verdicts
         self._cluster = cluster
         self._membership = membership
         self._tries: dict[Task, _Tries] = {}
@@ -59,6 +65,7 @@ class Misfits:
         self._verdicts: dict[tuple[Worker, str], tuple[int, float]] = {}  # how many, and until when
         self._losses: dict[str, tuple[float, float]] = {}  # a machine's first and latest, of tasks
         self._cut_off: dict[Task, set[str]] = {}  # the machines where it could not reach its store
+        self._unanswered_at: dict[str, float] = {}  # by machine
         self._turn = 0
 
     def failed(self, task: Task, worker: Worker, failure: Failure) -> None:
@@ -82,6 +89,35 @@ class Misfits:
         self.failed(task, worker, failure)
         steered = self._cluster.find_workers(self._cluster.steered.get(task.key, []))
         return any(each.host not in tried for each in steered)
+
+    def unanswered(self, worker: Worker, news: Unanswered) -> None:
+        """They start again on another machine, unless many machines get no answer."""
+        cluster, lately = self._cluster, self._cluster.now - SHUN_SECONDS
+        self._unanswered_at = {host: at for host, at in self._unanswered_at.items() if at > lately}
+        self._unanswered_at[worker.host] = cluster.now
+        are_few = len(self._unanswered_at) <= max(self._machines.most_sick, 1)
+        for task in filter(None, map(worker.task, news.keys + news.storing)):
+            tried = self._cut_off.setdefault(task, set())
+            may_stop = worker.host not in tried and (task.is_writer or task.key in news.keys)
+            tried.add(worker.host)
+            if not (may_stop and are_few and len(tried) <= MOST_STOPS) or task.reserves:
+                continue
+            if not self.reroutes(task, worker, Failure(Cause.RAISED, UNANSWERED)):
+                continue
+            if task.is_writer:  # which may start again, as when its worker is lost
+                cluster.recall(worker, [task.key], stop=True)
+            else:
+                cluster.tell(worker, Leave([worker.runs[task.key].number], UNANSWERED))
+
+    def _charge_cut_off(self) -> None:
+        """A machine is to blame for a task that then succeeds on one that had no such trouble."""
+        ended = [task for task in self._cut_off if not task.active]
+        hosts = {w.process: w.host for w in self._cluster.workers.values()} if ended else {}
+        for task in ended:
+            tried = self._cut_off.pop(task)
+            if task.made and not task.failure and hosts.get(task.sent_to or 0) not in tried:
+                for host in tried:
+                    self._machines.cut_off(host)
 
     def lost(self, worker: Worker, tasks: list[Task]) -> None:
         """Their worker has gone. If its machine has lost tasks before, they start again on others.
@@ -118,7 +154,7 @@ class Misfits:
 
     def tick(self) -> None:
         survey_rooms(self._cluster)
-        self._cut_off = {task: tried for task, tried in self._cut_off.items() if task.active}
+        self._charge_cut_off()
         for task, tries in list(self._tries.items()):
             # A task that is forgotten keeps its marks, so even a brief result counts.
             if task.made and not (task.active or task.failure):

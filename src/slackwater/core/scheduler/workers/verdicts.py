@@ -25,6 +25,7 @@ PRICE = 2.0  # times `worker_timeout` on every slot: the longest that it takes t
 ON_PROBATION = 0.25  # of that price
 PROBATION_SECONDS = 600.0  # after a suspension. A further verdict within it doubles the next
 LOSS = 0.4  # of the price, for losing all of a machine's workers once
+CUT_OFF = 0.6  # and for a task that had to leave it to reach a server
 WAITS_HALVE, LOSSES_HALVE = 10.0, 300.0  # seconds in which charges do
 LEAST_PARTNERS = 2  # machines, since either end of one link may be to blame
 MOST_SPELLS = 4  # times SHUN_SECONDS, in a large fleet, which a relapse costs more than a machine
@@ -35,6 +36,7 @@ LEAST_STRAINED, SLOWEST = 2, 100.0  # counts in a row, and times as slow, that p
 SICK = "its machine is sick"
 SLOW, RELAYED = "bytes move far too slowly to or from it", "most machines can't reach it directly"
 LOST, CRAWLING = "it keeps losing its workers", "its tasks keep falling far behind"
+NO_ROUTE = "its tasks can't reach a server that other machines can"
 DISK = "its disk holds up a shuffle"
 
 
@@ -44,6 +46,7 @@ class _Account:
 
     waits: float = 0.0
     losses: float = 0.0
+    lost_for: str = LOST  # the latest of those
     overdue: float = 0.0
     partners: set[str] = field(default_factory=set)  # in those waits
     is_relayed: bool = False  # in the latest of them
@@ -104,8 +107,14 @@ class Verdicts:
         size = cluster.hosts[worker.host] + sum(n not in cluster.workers for n in account.lost_at)
         if is_new:
             account.losses += LOSS * self._price / max(size, 1)
+            account.lost_for = LOST
         if worker.host not in cluster.hosts:
             account.waits = 0.0  # which were for a machine that had gone
+
+    def cut_off(self, host: str) -> None:
+        account = self._accounts[host]
+        if not self._is_suspended(account):  # or else it was sent there before
+            account.losses, account.lost_for = account.losses + CUT_OFF * self._price, NO_ROUTE
 
     def tick(self) -> None:
         cluster = self._cluster
@@ -178,11 +187,11 @@ class Verdicts:
             return CRAWLING
         if account.losses >= price:  # what befalls every machine is the fault of none
             alike = sum(each.losses > account.losses / 2 for each in self._accounts.values())
-            return LOST if alike <= self._most_sick else ""
+            return account.lost_for if alike <= self.most_sick else ""
         return ""
 
     @property
-    def _most_sick(self) -> int:
+    def most_sick(self) -> int:
         machines = len(self._cluster.hosts)
         return min(max(-(-machines // ONE_SICK_IN), 2), (machines - 1) // 2)
 
@@ -191,7 +200,7 @@ class Verdicts:
         if self._is_suspended(account) or all(each.silent for each in self._workers(host)):
             return False
         present = (each for host, each in self._accounts.items() if host in self._cluster.hosts)
-        return sum(map(self._is_suspended, present)) < self._most_sick
+        return sum(map(self._is_suspended, present)) < self.most_sick
 
     def _suspend(self, host: str, account: _Account, reason: str) -> None:
         cluster = self._cluster
