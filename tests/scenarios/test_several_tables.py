@@ -3,8 +3,9 @@
 import pytest
 from scenarios.stage import Stage
 
-from simulator import shapes, workloads
+from simulator import chaos, shapes, workloads
 from slackwater.config.limits import MIB
+from slackwater.core.scheduler.placement import grouping
 from slackwater.protocol.clients import Options
 
 PART = MIB // 2
@@ -124,3 +125,10 @@ def test_a_priority_counts_for_more_than_a_table():
     keys = order_of(work, 7, 40)
     levels = [(key - min(keys)) // 140 for key in keys]
     assert levels == sorted(levels)
+
+
+@pytest.mark.parametrize("seed", range(7100, 7110))
+def test_no_task_is_lost_though_every_shared_input_counts_as_a_table(seed, monkeypatch):
+    for name, value in {"WATCHED": 1e-9, "FITTING": 0.02, "LEAST_USES": 2, "LANE_INPUT": 1}.items():
+        monkeypatch.setattr(grouping, name, value)
+    chaos.run(chaos.build(seed))

@@ -220,7 +220,8 @@ class Filling:
                     queue.push(root, True)
             if not is_alone and queue and (in_a_row := in_a_row - 1) <= 0:
                 return True
-        del backlog.queues[share]
+        if backlog.queues[share] is queue:  # or a step that was added has had it regrouped
+            del backlog.queues[share]
         return True
 
     def _yields(self, task: Task, share: Share, worker: Worker) -> bool:

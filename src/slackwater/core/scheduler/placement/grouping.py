@@ -159,13 +159,11 @@ class Grouped(Queue):
         return super().first() if tables is None else self._aside[tables].first()
 
     def drop_first(self) -> None:
-        """The worker is taken to run it."""
+        """The worker is taken to run it. Its entry stays, and is skipped once it has left."""
         if (tables := self._next_change()) is not None:
-            self._aside[tables].drop_first()
-            return self._change_to(tables)
-        if self._head and self._head[1]:
+            self._change_to(tables)
+        elif self._head and self._head[1]:
             self.shelf.use(self._head[1])
-        super().drop_first()
 
     def last(self, count: int, /) -> list[Task]:
         """A group at a time, so that a thief needs few tables."""
