@@ -5,7 +5,7 @@ import pytest
 from slackwater.config.limits import MIB
 from slackwater.core.worker import effects
 from slackwater.core.worker.effects import End
-from slackwater.protocol.memory import Recount
+from slackwater.protocol.memory import NeedMemory, Recount
 from tests.core.test_admission import Busy
 from tests.core.test_lending import index_of, with_a_reader
 
@@ -41,6 +41,18 @@ def test_a_result_that_is_on_disk_leaves_before_a_heap_that_is_in_use():
 def test_otherwise_only_as_much_of_the_heap_goes_as_is_needed(is_written, rest):
     node, copy = with_a_free_heap(is_written, rest)
     assert copy.ready and 200 * MIB < min(keeps(node)) < 350 * MIB
+
+
+def test_running_tasks_keep_their_heaps_if_the_largest_is_enough():
+    node = Busy(slots=3)
+    node.run(1), node.run(2), node.run(3)
+    for slot, free_heap in (1, 100), (2, 300):
+        node.says(slot, NeedMemory(400 * MIB, 400 * MIB, free_heap=free_heap * MIB))
+        node.held[slot] = 400, free_heap
+    node.orders.clear()
+    assert node.grows(0, 250)
+    trims = [e for e in node.orders if isinstance(e.message, Recount) and e.message.keep]
+    assert [each.slot for each in trims] == [2]
 
 
 def test_a_borrowers_process_outlasts_a_lull():

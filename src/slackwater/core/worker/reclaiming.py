@@ -95,7 +95,7 @@ def take_back(slots: Slots, short: int, own: Process | None) -> bool:
         fullest = max(resting, key=lambda slot: slot.free_heap)
         slots.recount(fullest, keep=max(fullest.allowance - wanted, 0))
         return True
-    for slot in everyone:
+    for slot in sorted(everyone, key=lambda slot: -slot.free_heap):
         if slot.task is None:
             if slot.is_idle and slot.allowance - slot.held - slot.free_heap >= LEAST_FREE_HEAP:
                 slots.recount(slot)  # granted to a parent, or to a thread left behind
@@ -107,6 +107,8 @@ def take_back(slots: Slots, short: int, own: Process | None) -> bool:
             needed = min(slot.held + slot.free_heap, slot.expected) if urgent else slot.expected
             if slot.allowance - needed >= least:
                 slots.recount(slot, max(slot.expected, slot.allowance - wanted), RECOUNT_SECONDS)
+        if slot.recounting and slot.free_heap >= short:  # so the others' heaps may stay
+            break
     return any(slot.recounting for slot in everyone)
 
 
