@@ -1,12 +1,13 @@
 """A machine that costs more than its loss would is given up, as a whole. No other is."""
 
 import pytest
-from scenarios.stage import make
+from scenarios.stage import Stage, make, on
 from scenarios.test_half_sick import fleet, lose, seconds_with
 
 from simulator import chaos, shapes, sick
 from simulator.exchanges import block, exchange
 from simulator.work import Habits
+from simulator.workloads import persist
 from slackwater.config.limits import MIB
 from slackwater.core.scheduler.workers import verdicts
 from slackwater.core.state.speeds import MOST_LAPSE_SECONDS
@@ -103,6 +104,21 @@ def test_a_task_that_can_run_only_there_does_not_wait_for_a_suspension_to_end():
     until_suspended(stage)
     client = stage.add_client(lambda it: make(it, "w0"))
     assert stage.run_until(lambda: client.completed, 3.0)
+
+
+def test_nothing_is_moved_to_the_machine_that_is_idle_because_its_link_is_slow():
+    def program(client):
+        yield from shapes.lookups(client, 64, 4 * MIB, 0.01)
+        yield from client.sleep(1.0)
+        assert stage.cluster.workers["w0"].slow
+        parts = [client.task("part", size=8 * MIB, options=on("w1")) for _ in range(60)]
+        yield from persist(client, parts)
+        yield from client.sleep(5.0)
+        assert {name for each in parts for name in stage.holders(each)} == {"w1", "w2", "w3"}
+
+    stage = Stage(4, disk_rate=100e6)
+    stage.cause.slow_link("w0", 20)
+    stage.play(program)
 
 
 @pytest.mark.parametrize("recovers", [False, True])

@@ -62,8 +62,9 @@ class Node:
 
     @property
     def open(self) -> bool:
-        """Not paused, silent or retiring."""
-        return self._worker.open
+        """Not paused, silent or retiring, nor behind a slow link, which would strand a copy."""
+        slow = self._worker.slow
+        return self._worker.open and (slow is None or slow.link == 1)
 
     @property
     def silent(self) -> bool:

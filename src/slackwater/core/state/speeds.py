@@ -128,6 +128,7 @@ class Speeds:
         self._lagging_disks: dict[str, float] = {}
         self._lagging_links: dict[str, float] = {}
         self.timed_disks: dict[str, float] = {}  # times as slow, by their own writes and reads
+        self.timed_links: dict[str, float] = {}  # and by their own fetches
         self._cluster = cluster
         self._disks, self._links = _Rates(LAGGING_DISK), _Rates(LAGGING_LINK)
         self._disk_rates = _DiskRates()
@@ -199,6 +200,10 @@ class Speeds:
         if host in senders or len(senders) * ONE_SICK_IN < len(self._deliveries.lately):
             senders[host] = times, self._cluster.now, by_disk or senders.get(host, (0, 0, False))[2]
 
+    def has_sent_slowly(self, host: str) -> bool:
+        """So that it is given little to send, and seldom waited for."""
+        return host in self._senders
+
     @property
     def usual_link(self) -> float:
         """Bytes a second of one fetch from another machine, or 0."""
@@ -230,7 +235,7 @@ class Speeds:
         self._senders = {h: each for h, each in self._senders.items() if _stands(*each[:2], now)}
         senders = {host: times for host, (times, *_) in self._senders.items()}
         disks = {h: senders[h] for h in senders if self._senders[h][2]} | self.timed_disks
-        links = self._links.slow_machines(fetched, now)
+        links = self.timed_links = self._links.slow_machines(fetched, now)
         worst = nlargest(len(deliveries.lately) // ONE_SICK_IN, links, key=links.__getitem__)
         self._lagging_links = {host: links[host] for host in worst}
         links = senders | {host: times for host, times in links.items() if times >= SLOW_LINK}

@@ -125,7 +125,7 @@ class Holdups:
             if held_up := each.readers & (waiting if each.is_relayed else still):
                 lost = _slots(held_up) * (1 + idle / _slots(waiting))
                 each.share = (lost + sum(behind.get(w, 0) for w in held_up)) / cluster.slots
-            if not (each.is_relayed or (each.is_sender and each.host in slow_disks)):
+            if not each.is_relayed:
                 # Bytes are counted in lumps, so one count with plenty makes up for some with none.
                 each.share *= max(1 - TOLERATED * each.rate / each.usual, -TOLERATED)
         return found

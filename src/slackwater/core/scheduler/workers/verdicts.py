@@ -22,7 +22,8 @@ from slackwater.protocol.workers import Awaited
 
 COUNT_SECONDS = 1.0
 PRICE = 2.0  # times `worker_timeout` on every slot: the longest that it takes to notice a loss
-ON_PROBATION = 0.25  # of that price
+ON_PROBATION = 0.25  # of that price, and for one whose own fetches are so many times as slow
+SICK_LINK = 16.0
 PROBATION_SECONDS = 600.0  # after a suspension. A further verdict within it doubles the next
 LOSS = 0.4  # of the price, for losing all of a machine's workers once
 CUT_OFF = 0.6  # and for a task that had to leave it to reach a server
@@ -148,12 +149,15 @@ class Verdicts:
 
     def _charge(self, host: str, holdups: list[Holdup], seconds: float) -> None:
         account = self._accounts[host]
+        if account.reason and not self._is_suspended(account):  # it has served its time
+            account.waits, account.reason = 0.0, ""
         account.losses /= 2 ** (seconds / LOSSES_HALVE)
         account.overdue /= 2 ** (seconds / WAITS_HALVE)
         self._time_sending(host, account, [each for each in holdups if each.is_sender])
         worst = max(holdups, key=lambda each: each.share, default=None)
+        is_spared = self._cluster.speeds.has_sent_slowly(host)  # so a lull shows nothing
         if worst is None or not worst.share:
-            account.waits /= 2 ** (seconds / WAITS_HALVE)
+            account.waits /= 1 if is_spared else 2 ** (seconds / WAITS_HALVE)
         else:
             account.waits = max(account.waits + worst.share * seconds, 0.0)
             account.is_relayed = worst.is_relayed
@@ -177,7 +181,8 @@ class Verdicts:
                 self._cluster.speeds.sends_slowly(host, max(times, TOLERATED), late.is_reading)
 
     def _complaint(self, host: str, account: _Account) -> str:
-        price = self._price * (ON_PROBATION if account.verdicts else 1.0)
+        is_timed = self._cluster.speeds.timed_links.get(host, 1.0) >= SICK_LINK
+        price = self._price * (ON_PROBATION if account.verdicts or is_timed else 1.0)
         partners = (self._accounts.get(each) for each in account.partners)
         sound = sum(each is None or not self._is_suspended(each) for each in partners)
         is_disk = has_sick_disk(self._cluster, host)  # which needs no such proof
@@ -223,7 +228,9 @@ class Verdicts:
         is_suspended = self._is_suspended(account)
         for worker in workers if is_suspended else ():
             worker.missed |= worker.shunned and self._membership.is_asked_for(worker)
-        if account.awaited_at < cluster.now - AWAITED_SECONDS or not account.waits:
+        if account.awaited_at < cluster.now - AWAITED_SECONDS:
+            return
+        if account.waits <= (0 if is_suspended else self._price * ON_PROBATION):
             return
         is_disk = account.reason == DISK or not is_suspended
         for worker in () if is_disk else workers:
