@@ -1,7 +1,7 @@
 """A machine that costs more than its loss would is given up, as a whole. No other is."""
 
 import pytest
-from scenarios.stage import Stage, make, on
+from scenarios.stage import Stage, make, on, read
 from scenarios.test_half_sick import fleet, lose, seconds_with
 
 from simulator import chaos, shapes, sick
@@ -108,8 +108,8 @@ def test_a_task_that_can_run_only_there_does_not_wait_for_a_suspension_to_end():
 
 def test_nothing_is_moved_to_the_machine_that_is_idle_because_its_link_is_slow():
     def program(client):
-        yield from shapes.lookups(client, 64, 4 * MIB, 0.01)
-        yield from client.sleep(1.0)
+        yield from read(client, (yield from make(client, "w1", 4 * MIB)), stage.names)
+        yield from shapes.flat(client, 40, 0.2)
         assert stage.cluster.workers["w0"].slow
         parts = [client.task("part", size=8 * MIB, options=on("w1")) for _ in range(60)]
         yield from persist(client, parts)
