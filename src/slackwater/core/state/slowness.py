@@ -11,11 +11,11 @@ class Slowness(NamedTuple):
     tasks: float
     disk: float
     link: float
+    fullness: float = 1.0  # above 1 if its disk is far fuller than most; only in `Worker.spared`
 
     def __str__(self) -> str:
         words = "its tasks take", "using its disk takes", "copying over its link takes"
         times = self._replace(link=1.0) if self.disk > 1 else self  # a slow disk slows copies too
-        slow = (
-            f"{what} {n:.0f} times as long" for what, n in zip(words, times, strict=True) if n > 1
-        )
+        kinds = zip(words, times[:3], strict=True)
+        slow = (f"{what} {n:.0f} times as long" for what, n in kinds if n > 1)
         return f"{' and '.join(slow)} as elsewhere"

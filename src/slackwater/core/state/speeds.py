@@ -15,6 +15,7 @@ from math import inf, sqrt
 from statistics import median, median_high, median_low
 from typing import Protocol
 
+from slackwater.core.state.fullness import far_fuller
 from slackwater.core.state.records import Group, Job, Slowness, Worker
 from slackwater.protocol.views import Totals
 from slackwater.protocol.workers import Health
@@ -127,6 +128,7 @@ class Speeds:
         self.spared: dict[Worker, None] = {}  # those, and the ones whose disks or links lag
         self._lagging_disks: dict[str, float] = {}
         self._lagging_links: dict[str, float] = {}
+        self._full_disks: dict[str, float] = {}
         self.timed_disks: dict[str, float] = {}  # times as slow, by their own writes and reads
         self.timed_links: dict[str, float] = {}  # and by their own fetches
         self._cluster = cluster
@@ -240,7 +242,8 @@ class Speeds:
         self._lagging_links = {host: links[host] for host in worst}
         links = senders | {host: times for host, times in links.items() if times >= SLOW_LINK}
         self.slow, self.spared = {}, {}
-        suspects = {*disks, *links, *self._lagging_disks, *self._lagging_links}
+        self._full_disks = far_fuller(workers)
+        suspects = {*disks, *links, *self._lagging_disks, *self._lagging_links, *self._full_disks}
         for worker in workers:
             if worker.slow is not None and worker.pace_lapses < now:
                 worker.pace = min(worker.pace, 2 * self._typical)
@@ -278,6 +281,7 @@ class Speeds:
             worker.slow, self.slow[worker] = slow, None
         spared = slow._replace(disk=max(disk, self._lagging_disks.get(worker.host, 1.0)))
         spared = spared._replace(link=max(link, self._lagging_links.get(worker.host, 1.0)))
+        spared = spared._replace(fullness=self._full_disks.get(worker.host, 1.0))
         if max(spared) == 1.0:
             worker.spared = None
             self.spared.pop(worker, None)

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterable
 from itertools import islice
 
-from slackwater.core.scheduler.placement.tuning import FILLING, HOPELESS_SECONDS
+from slackwater.core.scheduler.placement.tuning import FILLING, HOPELESS_SECONDS, NEGLIGIBLE_INPUT
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Result, Slowness, Task, Worker
 
@@ -61,6 +61,8 @@ def _slowly(cluster: Cluster, task: Task, worker: Worker, slow: Slowness) -> flo
     """
     if task.key in worker.held:
         return HOPELESS_SECONDS  # it is being made again so as not to be read from here
+    if slow.fullness > 1 and _adds_to_disk(task, worker):
+        return HOPELESS_SECONDS
     seconds, moving = task.group.seconds * slow.tasks, 0.0
     if slow.disk > 1 and worker.health.disk_rate:
         moving = _spilled_for(task, worker) / worker.health.disk_rate
@@ -70,6 +72,16 @@ def _slowly(cluster: Cluster, task: Task, worker: Worker, slow: Slowness) -> flo
             crossing += max(memory_growth(task, worker), 0)
         moving = max(moving, crossing * slow.link / cluster.network_rate)
     return HOPELESS_SECONDS if moving * worker.slots > seconds else seconds
+
+
+def _adds_to_disk(task: Task, worker: Worker) -> bool:
+    """Whether it leaves more there than it lets go, for longer than its siblings take."""
+    freed = sum(dep.size for dep in task.deps if dep.refs == 1 and dep.key in worker.held)
+    if task.group.size <= freed + NEGLIGIBLE_INPUT:
+        return False
+    if task.result.holds or not (users := task.result.dependents):
+        return True
+    return users[-1].exchange is not None or users[-1].key > task.group.last_key
 
 
 def _spilled_for(task: Task, worker: Worker) -> int:
