@@ -38,6 +38,19 @@ Turns are counted in bytes: six requests of a MiB, or 22 of the group-by's 275 K
 That group-by was taken to move few bytes. It does not: each file's totals have 198,000 rows, or 2.4 MB. A machine receives 0.45 GB of them,
 which takes its link 2 s. The handshakes cost each worker 0.5 s of its own core. Opening links ahead could save no more than that, and was not built.
 
+## Fewer regroupings for a wide group-by
+
+There was one for every two sources, each with seven or so messages, and most fall due as the reading ends. A group-by has an output for every eight sources,
+so its blocks may be larger without being the largest thing that a task holds. These are single runs of `benchmarks.wide_lake`, on a busy machine, up to the fit.
+
+| Sources' worth in a block | Regroupings | Scheduler's CPU, s | Seconds |
+|---|---|---|---|
+| 2, as before | 25,792 | 21.7, 23.2 | 35.3, 36.1 |
+| **4** | 13,888 | 17.9 | 33.7 |
+| 8 | 7,936 | 17.3 | 33.6 |
+
+The cost is that a regrouping takes twice the memory, which matters if nearly every row is its own group. So it applies only from 16,000 sources.
+
 ## Neighbouring outputs are read at one site
 
 The 218 GiB are two shuffles of two hops. A first hop should stay inside a machine, and the first shuffle's did. But its outputs were dealt to teams in turn,
@@ -51,6 +64,10 @@ Now each site reads a run of neighbouring outputs, each on its member of that ou
 | Now | 40.0 | 109 |
 | Three machines' links are a third slower, before | 67.1 | 159 |
 | The same, now | 51.6 | 110 |
+
+On 20 real machines, in one run of each, the second shuffle took 23.4 s for 27.1, and its regroupings waited 277 slot-seconds for 984. That run had a machine
+with a stalled disk, which was given up. What is left is two crossings of 10 s each, at the links' rate, 17 s of reading on full cores, and the second shuffle's cutting.
+Three copies of the rows are kept in turn, in room for two thirds of one, so the 169 GiB that are spilled can fall by little: the simulator spills as much, of which 20 GB are first hops'.
 
 Dealing runs of one group's length to the sites in turn would spread a costly range of outputs better. But by arithmetic some workers would get up to a third more
 than others, since a run is no multiple of the teams. That is also why a shuffle with few outputs, and several teams on a worker, is read as before.

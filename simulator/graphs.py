@@ -188,7 +188,7 @@ class RandomUser:
         teams = min(random.randint(1, 3), width)
         grid, within = Grid(teams, random.randint(1, 3), random.randint(1, 2)), -(-width // teams)
         regrouped: list[list[Task]] = [[] for _ in range(teams)]
-        for sources, place in grid.groups(len(inputs), self._groups):
+        for sources, place in grid.groups(len(inputs), width, self._groups):
             is_placed = random.random() < 0.5
             blocks = self._layer(client, [[inputs[at]] * is_placed for at in sources], teams, place)
             for team, part in enumerate(self._meet(client, blocks, range(teams), tasks)):

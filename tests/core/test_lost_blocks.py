@@ -241,6 +241,17 @@ def test_a_stalled_gather_goes_on_into_the_same_space_with_the_next_directory():
     assert gather.copy is copy and gather.holders == holders
 
 
+def test_a_gather_is_called_off_with_its_task():
+    node = Node()
+    node.tell(taking(1000, 50, MIB))
+    node.tell(Directory(50, [HERE]), Assemble(50, 50, 0))
+    (gather,) = node.take(effects.Gather)
+    node.tell(link.Recall([1000]))
+    assert node.take(effects.Redirect) == [effects.Redirect(gather.copy, [])]
+    node.tell(events.Received(gather.copy, "", intact=False))
+    assert not (node.store.has(gather.copy) or node.store.fetching)
+
+
 def test_a_stalled_gather_does_not_outlast_its_exchange():
     node, _ = stalled_node()
     node.tell(Directory(50, []), Directory(50, [HERE, ("b:1", [(2, 3)])]))

@@ -157,5 +157,13 @@ def test_outputs_are_read_evenly_in_their_teams_and_where_a_later_exchange_group
     places = grid.readers(range(count))
     assert Counter(each.team for each in places) == Counter(parts)
     assert all(each.team[0] % grid.teams == at % grid.teams for at, each in enumerate(places))
-    for members, _ in grid.groups(count, 0):
+    for members, _ in grid.groups(count, count, 0):
         assert len({places[at].team[0] // grid.teams for at in members}) == 1
+
+
+@pytest.mark.parametrize(
+    ("sources", "outputs", "size"), [(48_000, 6_000, 108), (48_000, 48_000, 58), (8_000, 99, 42)]
+)
+def test_very_many_sources_for_few_outputs_are_regrouped_in_larger_groups(sources, outputs, size):
+    groups = grids.Grid(31, 64, 31).groups(sources, outputs, 0)
+    assert max(len(members) for members, _ in groups) == size

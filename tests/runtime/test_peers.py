@@ -18,7 +18,7 @@ from slackwater.net import links
 from slackwater.net.bulk import Threads
 from slackwater.net.certificate import make_certificate
 from slackwater.protocol.base import as_checksum
-from slackwater.runtime.worker.transfer import peers
+from slackwater.runtime.worker.transfer import detours, peers, senders
 from slackwater.runtime.worker.transfer.routes import Routes
 
 DATA = random.Random(1).randbytes(3 * MIB + 123) + b"this part is packed " * (MIB // 16)
@@ -135,3 +135,24 @@ def test_only_tiny_fetches_ask_more_peers_at_once_and_as_many_as_the_cap_allows(
         assert most == at_once
 
     run(main, 1 + 30)
+
+
+def test_a_fetch_reports_its_wait_and_dials_a_silent_machine_only_once(monkeypatch):
+    async def main(node):
+        dialled, reports = [], []
+        node.routes.senders = senders.Senders(reports.append)
+
+        async def connect(address, *_, **__):
+            dialled.append(address)
+            node.routes.senders.tick()
+            raise links.Unreached
+
+        monkeypatch.setattr(links, "connect", connect)
+        for port in 1, 2:
+            node.peers.fetch(node.add(port, port + 9), f"tcp://far:{port}")
+            assert not (await node.received.get()).intact
+        assert dialled == ["tcp://far:1"] and [each.senders for each in reports] == [dialled]
+
+    monkeypatch.setattr(senders, "LONG_SECONDS", 0.0)
+    monkeypatch.setattr(detours.Detours, "_test", lambda *_: asyncio.sleep(0))
+    run(main, 1)

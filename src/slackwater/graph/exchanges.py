@@ -132,8 +132,8 @@ class Plan:
             targets = topology.target[[topology.number(key) for key in keys]].tolist()
             by_source = dict(enumerate(topology.keys[each] for each in targets))
         grid = grid_for(sources, count, survey)
+        outputs = count - topology.nodes[number].kwargs.get("noted", 0)
         if grid is not None:  # both sides of a merge use the same links, though one has a survey
-            outputs = count - topology.nodes[number].kwargs.get("noted", 0)
             alike = (self._shared.get(each) for each in (outputs, outputs - 1, outputs + 1))
             grid = self._shared[outputs] = next(filter(None, alike), grid)
         for source, key in by_source.items():
@@ -141,7 +141,7 @@ class Plan:
                 key, steps.divide, graph[key], source, count, grid.teams if grid else 0
             )
         if grid is not None:
-            groups = list(grid.groups(sources, self._groups))
+            groups = list(grid.groups(sources, outputs, self._groups))
             self._groups += len(groups)
             places = [made for members, made in groups for _ in members]
             self.teams |= {key: item(places, source) for source, key in by_source.items()}

@@ -24,6 +24,9 @@ Survey = Callable[[], tuple[int, int]]  # gives the cluster's workers and machin
 PIECES_A_MACHINE = 320_000  # past which small reads of its disk may take many seconds
 FEW = 32  # with no more sources or outputs than this, a second hop can't make fewer pieces
 REGROUPED = 2  # sources' worth of bytes in a block of the second hop
+# With so many sources the scheduler's time for regroupings counts, so a block may be larger. It is
+# then at most half an output, as its task holds it twice. See journal/fewer-links.md.
+MANY_SOURCES, MOST_REGROUPED = 16_000, 4
 LEAST_TEAMS = 4
 # A group that outgrows its site's memory is written twice. So it is only as large as brings the
 # second hop's pieces down to one of these.
@@ -92,9 +95,10 @@ class Grid(NamedTuple):
             places += (there[each % self.teams] for each in outputs[start:stop])
         return places
 
-    def groups(self, sources: int, taken: int) -> Iterator[tuple[range, Place]]:
+    def groups(self, sources: int, outputs: int, taken: int) -> Iterator[tuple[range, Place]]:
         """Each one's sources, and their place. Numbers up to `taken` are other groups'."""
-        rounds = -(-sources // (REGROUPED * self.teams * self.sites))
+        most = min(sources // (2 * outputs), MOST_REGROUPED) if sources >= MANY_SOURCES else 0
+        rounds = -(-sources // (max(most, REGROUPED) * self.teams * self.sites))
         count = min(rounds * self.sites, sources)
         ends = pairwise(sources * at // count for at in range(count + 1))
         for group, (start, stop) in enumerate(ends, taken + 1):
