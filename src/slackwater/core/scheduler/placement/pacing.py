@@ -11,7 +11,7 @@ from __future__ import annotations
 
 from collections import Counter
 from dataclasses import dataclass
-from itertools import islice
+from itertools import chain, islice
 from math import inf
 
 from slackwater.core.scheduler.placement.estimate import memory_growth
@@ -34,6 +34,8 @@ from slackwater.core.scheduler.placement.tuning import (
 )
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Group, Result, Session, Task, Worker
+
+HELD_DISCOUNT = 4  # a result that a user holds frees nothing, so it counts less towards a search
 
 
 def last_use(result: Result) -> int:
@@ -134,29 +136,26 @@ class Pacing:
         # A team's roots for the whole job are ready at once, so if one slips through, all follow.
         # They always look, further, and wait while any earlier work goes on.
         is_eager = has_team(task) and not task.deps
-        if not is_eager and (unchecked := self._unchecked.get(worker, 0) - task.group.size) >= 0:
+        is_read = self._cluster.now < task.group.read_until
+        made = task.group.size // (HELD_DISCOUNT if task.result.holds and not is_read else 1)
+        if not is_eager and (unchecked := self._unchecked.get(worker, 0) - made) >= 0:
             self._unchecked[worker] = unchecked
             return 0
         is_slow = memory_growth(task, worker) * worker.slots <= task.group.seconds * SPILL_RATE
         # What is made for a second hop would be written twice, and read back in small pieces.
-        is_read = self._cluster.now < task.group.read_until
         if is_slow and not (is_read or is_two_hop_source(task)):
             return 0
         fitting = room // task.group.size
         searched = max(fitting // 2, TEAM_RESULTS if is_eager else LATEST_RESULTS)
-        found = [(each.result, each.group.size) for each in worker.assigned.values()]
-        latest = islice(reversed(worker.held.values()), searched)
-        found += [(each, each.size) for each in latest if is_read or not each.holds]
-        uses, freed, used = [], 0, 0
-        for each, size in found:
+        sent = ((each.result, each.group.size) for each in worker.assigned.values())
+        held = ((each, each.size) for each in islice(reversed(worker.held.values()), searched))
+        uses, freed = [], 0
+        for each, size in chain(sent, held):
             use = each.key if is_read and each.group is task.group else last_use(each)
-            if use and each.group.session is session:
-                used += size
-                if use < task.key:
-                    uses.append(use)
-                    freed += size
+            if each.group.session is session and 0 < use < task.key:
+                uses.append(use)
+                freed += size
         if freed >= LEAST_FREED * room:
             return max(uses) if is_eager else min(uses)
-        # No search can find enough until so much more has been made that some task will free.
-        self._unchecked[worker] = int(max(room * UNCHECKED, room * LEAST_FREED - used))
+        self._unchecked[worker] = int(room * UNCHECKED)
         return 0
