@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from heapq import heapify, heappop, heappush
-from itertools import chain, islice
+from itertools import chain, islice, takewhile
 from operator import attrgetter
 from statistics import median_low
 from typing import Protocol
@@ -52,7 +52,9 @@ class Maker(Protocol):
 class _Machine:
     host: str
     workers: list[Worker] = field(default_factory=list)  # that have tasks waiting
-    length: int = 0  # of their backlogs and windows, less the tasks that are being helped
+    length: int = (
+        0  # of their backlogs and windows, as if the tasks that are being helped had moved
+    )
     slots: int = 0
     seconds: float = 0.0  # that one task takes there, summed over the slots
 
@@ -79,10 +81,10 @@ class Tails:
         self._unlinked: set[Group] = set()  # whose inputs take longer to copy than to make
         self._helpers: dict[Worker, None] = {}
         self._parts: dict[Result, tuple[Task, Worker]] = {}  # being made for that task, there
-        self.groups: set[Group] = set()  # whose results it was worth making in the last cycle
+        self.groups: dict[Group, Group] = {}  # that are being made again, each for that one
         self._hosts: dict[Result, set[str]] = {}  # that have these inputs, in this cycle
-        self._late_since: dict[str, float] = {}  # by machine, until help begins
-        self._rests_until = 0.0
+        self._suspects: dict[str, tuple[float, int]] = {}  # since when, and its length then
+        self._rests_until = self._proof_due = 0.0
 
     def cycle(self, maker: Maker) -> None:
         cluster, backlogs = self._cluster, self._backlogs
@@ -93,10 +95,12 @@ class Tails:
                 self.hand_over(part)
         if cluster.now < self._rests_until:
             return
-        earlier, self.groups, self._unlinked = self.groups, set(), set()
-        if len(cluster.hosts) > 1 and not self._shares.contested and (machines := self._foretell()):
+        self._unlinked = set()
+        may_help = len(cluster.hosts) > 1 and not self._shares.contested
+        self.groups = {made: it for made, it in self.groups.items() if it.active and may_help}
+        if may_help and (machines := self._foretell()):
             ends = [0.0] * (len(cluster.hosts) - len(machines)) + [each.end for each in machines]
-            late = self._late(maker, machines, ends, earlier)
+            late = self._late(maker, machines, ends)
             usual = median_low(ends)
             self._help(maker, late, [each for each in machines if each.end <= usual])
             self._hosts = {}
@@ -138,61 +142,69 @@ class Tails:
             machine.workers.append(worker)
             machine.length += backlogs[worker].queued_and_sent
             machine.slots += worker.slots
-            seconds = max(task.group.seconds * worker.pace, now - worker.busy_since)
-            machine.seconds += seconds * worker.slots
-        for task, _ in self._parts.values():
+            taken = 0.0 if worker.strays else now - worker.busy_since
+            machine.seconds += max(task.group.seconds * worker.pace, taken) * worker.slots
+        for task, helper in self._parts.values():
             if task.worker and (machine := machines.get(task.worker.host)):
                 machine.length -= 1
+            if machine := machines.get(helper.host):
+                machine.length += 1
         return sorted(machines.values(), key=attrgetter("end"))
 
-    def _late(
-        self, maker: Maker, machines: list[_Machine], ends: list[float], begun: set[Group]
-    ) -> list[_Machine]:
-        """Those that are worth helping. Has the hot inputs made that this will take."""
-        cluster, late = self._cluster, list[_Machine]()
-        earlier, self._late_since = self._late_since, {}
-        usual, first = median_low(ends), ends[0]
-        times = [each.seconds / each.slots for each in machines]
-        earliest = next(iter(self._backlogs.idle), machines[0].workers[0])
-        for machine in machines[: -MOST_LATE - 1 : -1]:
-            if (end := machine.end) <= usual:
-                break
-            task, part = next(self._far_end(machine), (None, None))
+    def _late(self, maker: Maker, machines: list[_Machine], ends: list[float]) -> list[_Machine]:
+        """Those that can be helped now. Has the hot inputs made that this will take."""
+        now, rate, late = self._cluster.now, self._cluster.network_rate, list[_Machine]()
+        earlier, self._suspects = self._suspects, {}
+        usual, earliest = median_low(ends), next(iter(self._backlogs.idle), machines[0].workers[0])
+        for machine in takewhile(lambda it: it.end > usual, machines[: -MOST_LATE - 1 : -1]):
+            task, part = next(
+                self._far_end(machine, 4 * SAMPLE if self._parts else 1), (None, None)
+            )
             if task is None or part is None or not machine.is_busy_with(task.group):
                 continue
             if (delay := maker.delay(part)) is None:
                 continue
-            copying = self._supplying(part, None)
-            if part.group not in begun:
-                carried = end * LINK_SHARE * cluster.network_rate / part.size  # tasks
-                levelled = end * (1 - carried / machine.length)
-                soonest = max(usual, delay + copying + part.group.seconds)
-                is_early = first > delay + 2 * copying + LEAD_SECONDS
-                if is_early or levelled < LATE_TIMES * soonest + LATE_SECONDS:
+            if part.group not in self.groups:
+                # The hot inputs are made, one run is tried, and the inputs are copied for the rest.
+                ready = delay + 2 * part.group.seconds + self._supplying(part, None)
+                is_due = ends[0] < ready + LEAD_SECONDS
+                most = LATE_TIMES * max(usual, ready) + LATE_SECONDS
+                is_late = is_due and self._stays_late(machine, part, most, earlier)
+                if not (is_late and _is_slower(machine, task, machines, ends)):
                     continue
-                report = task.group.report
-                others = [report.seconds / report.runs] * (len(ends) - len(machines))
-                if machine.seconds < SLOWER * machine.slots * median_low(times + others):
-                    continue
-                since = self._late_since[machine.host] = earlier.get(machine.host, cluster.now)
-                if cluster.now < since + STEADY_SECONDS:
-                    continue
-            self.groups.add(part.group)
+                self.groups[part.group] = task.group
+                self._proof_due = now + 2 * ready
+            is_coming = maker.is_proven(part.group) or now < self._proof_due
+            if is_coming and part.group.seconds * LINK_SHARE * rate < part.size:
+                self._unlinked.add(task.group)
             if not maker.prepare(part, earliest):
                 continue
             if maker.is_proven(part.group):
                 late.append(machine)
-                if part.group.seconds * LINK_SHARE * cluster.network_rate < part.size:
-                    self._unlinked.add(task.group)
             else:
-                self._try_one(maker, machine)
+                self._try_one(maker, task, part)
         return late
 
-    def _far_end(self, machine: _Machine) -> Iterator[tuple[Task, Result]]:
+    def _stays_late(
+        self, machine: _Machine, part: Result, most: float, earlier: dict[str, tuple[float, int]]
+    ) -> bool:
+        """Whether it would take over `most` seconds even with what its link can carry: as foretold,
+        and then at the rate at which its backlog is seen to shrink."""
+        now, length = self._cluster.now, machine.length
+        carried = LINK_SHARE * self._cluster.network_rate / part.size  # tasks a second
+        if length / (length / machine.end + carried) < most:
+            return False
+        since, then = self._suspects[machine.host] = earlier.get(machine.host, (now, length))
+        return now - since >= STEADY_SECONDS and (then - length) * most < length * (now - since)
+
+    def _far_end(self, machine: _Machine, most: int = 4 * SAMPLE) -> Iterator[tuple[Task, Result]]:
         """The tasks that it would run last and nobody helps yet, each with its one large input."""
         backlogs = self._backlogs
-        queues = [queue for each in machine.workers for queue in backlogs[each].queues.values()]
-        rows = [queue.last(4 * SAMPLE) for queue in queues]
+        rows = [
+            [task for queue in backlogs[worker].queues.values() for task in queue.last(most)]
+            + list(islice(worker.assigned.values(), worker.slots, worker.slots + most))[::-1]
+            for worker in machine.workers
+        ]
         for depth in range(max(map(len, rows), default=0), 0, -1):
             for task in (row[-depth] for row in rows if len(row) >= depth):
                 if task not in self._helped:
@@ -200,9 +212,8 @@ class Tails:
                         return
                     yield task, part
 
-    def _try_one(self, maker: Maker, machine: _Machine) -> None:
+    def _try_one(self, maker: Maker, task: Task, part: Result) -> None:
         """A group's first run goes where its inputs are, busy or not, so as to be judged soon."""
-        task, part = next(self._far_end(machine))
         holders = (w for dep in part.task.deps for w in islice(dep.holders or (), SAMPLE))
         others = chain(holders, islice(self._backlogs.idle, SAMPLE), self._backlogs.sample())
         able = (each for each in others if self._may_help(each, task, part))
@@ -247,8 +258,9 @@ class Tails:
             before = begun.copy()
             yield from ((each, 0.0) for each in workers)
             workers = [each for each in workers if begun[each] > before[each]]
+        floor = LATE_TIMES * early[-1].end if early else 0.0
         for machine in early:
-            yield from ((w, early[-1].end) for w in machine.workers if begun[w] < w.slots)
+            yield from ((w, floor) for w in machine.workers if begun[w] < w.slots)
 
     def _supplying(self, part: Result, host: str | None) -> float:
         """Seconds to copy its inputs to this machine, or to one that has none of them."""
@@ -272,6 +284,14 @@ class Tails:
             self._helped.add(task)
             self._backlogs.idle.pop(helper, None)
         return has_begun
+
+
+def _is_slower(machine: _Machine, task: Task, machines: list[_Machine], ends: list[float]) -> bool:
+    """A machine that has no backlog counts as one on which the task takes its group's mean."""
+    report = task.group.report
+    times = [report.seconds / max(report.runs, 1)] * (len(ends) - len(machines))
+    times += [each.seconds / each.slots for each in machines]
+    return machine.seconds >= SLOWER * machine.slots * median_low(times)
 
 
 def _only_large_input(task: Task) -> Result | None:

@@ -58,7 +58,7 @@ class SpareRuns:
         self._wanted = set()
         for placement in self._placements.values():
             placement.tails.cycle(self)
-            self._wanted |= placement.tails.groups
+            self._wanted.update(placement.tails.groups)
         self._lineages = {}
         for result in [each for each, group in self._held.items() if group not in self._wanted]:
             del self._held[result]
@@ -136,6 +136,7 @@ class SpareRuns:
         runner, group = self._running.get(done.key, (None, None))
         if runner is worker and group and (result := self._cluster.result(done.key)):
             del self._running[done.key]
+            worker.busy_since = self._cluster.now
             (self._matched if done.checksum == result.checksum else self._missed)[group] += 1
             self._placements[worker.environment].tails.hand_over(result)
 
