@@ -71,9 +71,14 @@ class Stealing:
         nearby: defaultdict[str, _Victims] = defaultdict(list)  # tried first [uneven-night]
         for entry in everywhere if len(cluster.hosts) > 1 else ():
             nearby[entry[2].host].append(entry)
+        has_stolen = False
         for thief in list(islice(backlogs.idle, THIEVES_AT_ONCE)) if everywhere else ():
-            if not (self._try(nearby[thief.host], thief) or self._try(everywhere, thief)):
+            if self._try(nearby[thief.host], thief) or self._try(everywhere, thief):
+                has_stolen = True
+            else:
                 backlogs.put_last(thief)
+        if not has_stolen and len(everywhere) > THIEVES_AT_ONCE:  # a dear round, and in vain
+            self._next_round += pause
 
     def _forget_recalls(self) -> None:
         self.recalled = {k: pair for k, pair in self.recalled.items() if k in pair[0].assigned}
