@@ -36,16 +36,19 @@ partitions included, over the tables' size on each worker. The first load counts
 | A chain through all seven | 13.1 | 1.6 | 15.5 | 7.7 |
 | No disk | 32.5 | 1.2 | 11.4 | 7.5 |
 | Blocks of 8 MiB, which spill | 34.4 | 4.2 | 33.8 | 8.2 |
-| A chain of those | 18.0 | 6.7 | 20.8 | 10.2 |
-| No disk, and 400 blocks of 4 MiB | 62.9 | 7.8 | 29.5 | 20.6 |
+| A chain of those | 18.0 | 6.0 | 20.8 | 9.9 |
+| No disk, and 400 blocks of 4 MiB | 62.9 | 7.3 | 29.5 | 19.3 |
+| Two clients, with seven tables each | 46.3 | 1.5 | 85.9 | 16.2 |
 | 4 tables of 40 MiB, which fit | 0.8 | 0.8 | 4.3 | 4.3 |
 
 With no disk, tables are loaded once for each memoryful of partitions, so no fixed bound holds. A chain
-whose partitions spill writes each stage's results: 4,768 MiB in its row, against 896.
+whose partitions spill writes each stage's results: 4,464 MiB in its row, against 896.
 Of 19 scenarios of `benchmarks/placement.py`, only `hot-keys` changed: 2% longer, with 6% fewer bytes copied.
 
 **What failed.** At first each change was to one table. Spilled partitions were then read back once for
 each, and blocks of 8 MiB gave 6.2. A change now takes as many tables as fit, if partitions are spilling.
+And hurried tasks were never set aside. On real workers, futures that were submitted block by block then
+loaded each table again 11 to 14 times, against 0.2 to 0.4 now.
 
 ## Cutting chains
 

@@ -32,6 +32,15 @@ def streamed(client, tables, parts):
     client.release(tasks)
 
 
+def mapped(client, tables, parts):
+    """The parts are another job's, so their users are hurried."""
+    parts = [client.task("part", size=PART, seconds=0.05) for _ in range(parts)]
+    client.submit(parts, parts)
+    tasks = [client.task("score", [p, each], seconds=0.02) for p in parts for each in tables]
+    yield from shapes.finish(client, tasks)
+    client.release(parts)
+
+
 def chained(client, tables, parts):
     ends = []
     for _ in range(parts):
@@ -62,7 +71,7 @@ def loads(stage, count, mib):
     return loaded / (len(stage.workers) * count * mib * MIB)
 
 
-@pytest.mark.parametrize("work", [scored, quickly, streamed, chained])
+@pytest.mark.parametrize("work", [scored, quickly, streamed, mapped, chained])
 @pytest.mark.parametrize(("count", "mib"), [(2, 120), (7, 40)])
 def test_each_is_loaded_a_few_times(work, count, mib):
     assert loads(play(work, count, mib), count, mib) < 3

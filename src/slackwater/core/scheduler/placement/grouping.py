@@ -190,7 +190,7 @@ class Grouped(Queue):
 
     def _sets_aside(self, task: Task) -> bool:
         tables = tables_of(task)
-        is_free = not (self._share.has_priorities or self.is_first_hurried() or _has_team(task))
+        is_free = not (self._share.has_priorities or _has_team(task))
         if tables and is_free and not self.shelf.has_at_hand(tables):
             parts = [dep for dep in task.deps if dep.holder_count and dep not in tables]
             if parts or self._aside or not all(each.hot for each in tables):  # else a lane chose it
