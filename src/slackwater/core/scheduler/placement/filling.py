@@ -238,7 +238,7 @@ class Filling:
         copying = sum(dep.size for dep in task.deps if not dep.hot) / self._cluster.network_rate
         is_dear = (times - 1) * task.group.seconds <= TRIFLING * copying
         stays = times < STUCK_TIMES and is_dear and task.key not in slow.held  # unless it is remade
-        if stays and locality.home(task, self._backlogs) is slow:
+        if (stays or self._stealing.is_kept(task)) and locality.home(task, self._backlogs) is slow:
             return None
         backlogs, waiting = self._backlogs, sum(map(len, self._lanes.get(share, {}).values()))
         same = last and backlogs.sooner_than(slow, task, waiting, [last])
