@@ -26,7 +26,9 @@ goes to the process in its context, from which a task's own client takes it.
 
 Which modules are read is a search, for `import` and the names given to `import_module`. It only
 extends the rule: [any other file](bugs/edit-of-a-module-that-the-client-lacks.md) is left to the
-worker's copies. A client's set only grows, so its jobs share one kit.
+worker's copies. A client's set only grows, so its jobs share one kit. It stops at 400 files, the
+nearest first, and leaves out folders that `pip install --target` has filled. A first version read
+all of pandas and Dask from such a folder, and searched them again for each new name.
 
 "The same file" is the same path on the same mount: one boot's device, or one file server's export.
 The path alone would give each machine the client's settings module. Inodes are equal on cloned disks.

@@ -68,6 +68,17 @@ def test_work_with_none_of_the_users_modules_has_no_edition():
     assert not edition_of([dask.delayed(sum)([1]), lambda: __import__("json")]).files
 
 
+def test_an_edition_leaves_out_what_pip_has_installed_in_any_folder(project, tmp_path):
+    (tmp_path / "old_rates-1.dist-info").mkdir()
+    assert not edition_of(project.rate).files
+
+
+def test_a_large_projects_edition_has_the_nearest_files(project, tmp_path, monkeypatch):
+    monkeypatch.setattr(editions, "MOST_FILES", 2)
+    names = {os.path.relpath(each, tmp_path) for each in edition_of(project.rate).files}
+    assert names == {"old_rates/__init__.py", "old_rates/main.py"}
+
+
 def test_an_edition_is_read_again_only_after_an_edit(project, tmp_path):
     first = edition_of(project.rate)
     assert first.renewed().packed == first.packed

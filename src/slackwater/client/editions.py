@@ -15,6 +15,7 @@ import time
 from collections.abc import Iterable, Iterator, Mapping, Set
 from contextlib import suppress
 from functools import lru_cache
+from glob import iglob
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from importlib.util import resolve_name
 from types import CodeType, MappingProxyType
@@ -35,6 +36,7 @@ from slackwater.system.portable import IS_LINUX
 from slackwater.system.versions import status_of
 
 MOST_TEXT = 64 * KIB  # of the latest files, in each batch. The others have only their digests
+MOST_FILES = 400  # as each submission looks at them all. Workers judge the rest for themselves
 SETTLING_SECONDS = 2.0  # in which a file may change again with no new time
 
 _IMPORT = re.compile(
@@ -82,13 +84,12 @@ class Edition(NamedTuple):
         new = {e for e in new - self.names if IS_LINUX and _spec_of(e.partition(".")[0], None)}
         if not new:
             return self
-        files, stack, met, searched = dict(self.files), list(new), set(new), set[str]()
-        while stack:
-            for path, package in _files_of(stack.pop()):
-                if path not in searched:
-                    searched.add(path)
-                    files[path] = file = files.get(path) or _file_at(path, None)
-                    stack += (more := _imported_in(file.source.text or b"", package) - met)
+        files, queue, met = dict(self.files), sorted(new), set(new)
+        for name in queue:  # the nearest first
+            for path, package in _files_of(name) if len(files) < MOST_FILES else ():
+                if path not in files:
+                    files[path] = file = _file_at(path, None)
+                    queue += sorted(more := _imported_in(file.source.text or b"", package) - met)
                     met |= more
         packed = self.packed if len(files) == len(self.files) else _packed(files, self.restart)
         return self._replace(names=self.names | new, files=files, packed=packed)
@@ -165,9 +166,18 @@ def _files_of(name: str) -> Iterator[tuple[str, str]]:
         if spec.origin and spec.has_location:
             if not (isinstance(spec.loader, SourceFileLoader) and is_own(spec.origin)):
                 return
+            if count == 1 and _has_installed(spec.origin, bool(spec.submodule_search_locations)):
+                return
             yield os.path.abspath(spec.origin), spec.parent or ""
         if not (folders := spec.submodule_search_locations):
             return
+
+
+@lru_cache(maxsize=1_024)
+def _has_installed(origin: str, is_package: bool) -> bool:
+    """Whether a top-level module's folder is one that `pip install --target` has filled."""
+    folder = os.path.dirname(os.path.dirname(origin) if is_package else origin)
+    return next(iglob("*.dist-info", root_dir=folder or None), None) is not None
 
 
 def _imported_in(source: bytes, package: str) -> set[str]:
