@@ -31,7 +31,7 @@ from slackwater.config.limits import KIB
 from slackwater.protocol.kits import Source, Sources, packed_edition, read_edition, read_kit
 from slackwater.system import module_copies
 from slackwater.system.disks import disk_of
-from slackwater.system.module_copies import is_own, is_tasks_work, read
+from slackwater.system.module_copies import Copies, is_own, is_tasks_work, read
 from slackwater.system.portable import IS_LINUX
 from slackwater.system.versions import status_of
 
@@ -118,12 +118,16 @@ def _file_at(path: str, inherited: Source | None) -> _File:
     status = status_of(path)
     is_recent, text = _is_recent(stamp := _stamp_of(status)), read(path)
     unsettled = text if is_recent else None
-    if not (status and is_tasks_work(path, status)):
-        if inherited and path not in module_copies.running:
-            return _File(inherited, stamp, unsettled)
-        text = module_copies.running.get(path, text)
     real = os.path.realpath(path)
-    return _File(Source(path, real, disk_of(real), xxh3_64_intdigest(text), text), stamp, unsettled)
+    source = Source(path, real, disk_of(real), xxh3_64_intdigest(text), text)
+    if not (status and is_tasks_work(path, status)):
+        running = module_copies.running.get(path)
+        if inherited and running in (None, inherited.digest):
+            source = inherited
+        elif running is not None and running != source.digest:
+            copy = Copies(module_copies.uploads[0]).with_digest(path, running)
+            source = replace(source, digest=running, text=copy)
+    return _File(source, stamp, unsettled)
 
 
 def _stamp_of(status: os.stat_result | None) -> _Stamp:

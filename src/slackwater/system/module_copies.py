@@ -21,7 +21,7 @@ _LIST = "seen-"
 MARK, MILLISECOND = 577_219, 10**6
 
 # In a task process:
-running: dict[str, bytes] = {}  # the source of each of the user's own modules, by its path
+running: dict[str, int] = {}  # the digest of each of the user's own modules, by its path
 edition = b""  # that of its task's job
 uploads: tuple[str, ...] = ()  # the worker's folder for those
 

@@ -210,7 +210,7 @@ class OnDisk:
         def get_its_version(loader: Any, name: str) -> Any:
             if (source := self._note(loader, self._is_reloading or _is_import(loader))) is None:
                 return get_code(loader, name)
-            module_copies.running[os.path.abspath(loader.path)] = source
+            module_copies.running[os.path.abspath(loader.path)] = xxh3_64_intdigest(source)
             code = get_code(loader, name) if read(loader.path) == source else None
             is_same = code and read(loader.path) == source  # it may have been saved meanwhile
             return code if is_same else loader.source_to_code(source, loader.path)
