@@ -88,6 +88,8 @@ of a tree, so the table above used runs of 8 ms.
 **Pages.** On the 21 machines no byte moved for the first 1.2 s. Eight workers were making 2.2 GB of pages on 32
 threads, and the cores then idled while the link worked. Meanwhile 36 receivers complained, and whole machines
 went to the end of the line. Pages are now made a little ahead of the pieces, and a new sender has 0.9 s for its first word.
+With both, on 21 machines and in one run each, the last worker had its copies after 2.8 s against 3.7, with 13
+complaints against 36. The reads waited 393 slot-seconds for copies against 473. That chain's hops still cost about 70 ms each.
 
 **Dropped tables** were a wrong guess at why slots wait for copies. In that run 5 of 168 workers dropped the table or its
 index, in the last 7 s of 32 of reading, and one fetched it again, in 0.3 s. The reads waited 473 slot-seconds for
