@@ -68,7 +68,8 @@ against Dask's 8.6). So do Arrow's own S3 client and mounted file systems.
 ### Loans
 
 Lending covers reads through fsspec or Zarr, and Dask's writers to S3. It does not cover your own
-functions, `once` tasks, Arrow's own S3 client or mounted file systems.
+functions, Arrow's own S3 client or mounted file systems. A `once` task, or one that has had an effect,
+lends only as it waits for its commit.
 
 Up to 7 tasks can wait for each slot, and at most 24 more than the worker has slots. Each has a
 process, so no more start once tasks hold half of the memory, or 70% for a lone slot's first loan.
