@@ -178,3 +178,8 @@ The last figure is what the others leave. Each size has been run once, on hosts 
 **The question.** What does each change to the gathers, the tails, the broadcast and the verdict on sick machines gain, where links and
 disks are real and machines differ? One machine shows neither a link's limit nor a slow neighbour. Twenty machines of eight workers is the
 smallest fleet on which shuffles go by machine and the goals for sick machines were set. The old build runs in turn with the new.
+
+## The fourth run
+
+**The question.** Twenty machines show no tail, no wide gather and no busy scheduler, so they can't show whether those are gone. What sets the
+night's length on 2,000 workers now?
