@@ -112,3 +112,13 @@ def test_a_crash_meanwhile_costs_only_time(victim, moment):
     assert night.stage.run_until(lambda: night.table.runs == 2 and night.reread >= runs, 100)
     night.stage.cause.crash(victim, 1.0)
     night.finish()
+
+
+def test_spare_runs_that_hang_are_stopped_and_hold_up_nothing():
+    night = Night()
+    cluster = night.stage.cluster
+    assert night.stage.run_until(lambda: night.reread >= 4, 100)
+    for each in night.parts:
+        each.seconds = 1_000.0
+    assert night.stage.run_until(lambda: night.client.completed, 100)
+    assert night.stage.run_until(lambda: not any(w.strays for w in cluster.workers.values()), 5)

@@ -30,7 +30,7 @@ from slackwater.core.state.records import QUEUED, Group, Result, Task, Worker
 LATE_TIMES, LATE_SECONDS, STEADY_SECONDS = 1.15, 2.0, 1.5
 SLOWER = 1.25  # times as long as on the usual one, that its tasks must take too
 LEAD_SECONDS = 15.0  # of slack, in getting ready for the first idle worker
-REST_SECONDS_A_WORKER = 4e-4  # between forecasts, which look at each, while nothing is late
+REST_SECONDS_A_WORKER = 4e-4  # between forecasts, which look at each; half while helping
 MOST_LATE, MOST_TRIED = 128, 512  # machines and helpers, in one cycle
 RUNS_A_SLOT = 2  # so that a helper has work between two cycles
 LEAST_TIMED = 8  # tasks of a group, before its end is foretold
@@ -42,6 +42,8 @@ class Maker(Protocol):
     def delay(self, result: Result) -> float | None: ...
 
     def prepare(self, result: Result, worker: Worker) -> bool: ...
+
+    def call_off(self, result: Result) -> None: ...
 
     def is_proven(self, group: Group) -> bool: ...
 
@@ -88,9 +90,11 @@ class Tails:
 
     def cycle(self, maker: Maker) -> None:
         cluster, backlogs = self._cluster, self._backlogs
-        for part, (_, helper) in list(self._parts.items()):
+        for part, (task, helper) in list(self._parts.items()):
             if helper.alive and part.key in helper.strays:
                 backlogs.idle.pop(helper, None)
+                if not task.active:
+                    maker.call_off(part)
             else:
                 self.hand_over(part)
         if cluster.now < self._rests_until:
@@ -106,7 +110,8 @@ class Tails:
             self._hosts = {}
         if not self.groups:
             self._helpers = {}
-            self._rests_until = cluster.now + REST_SECONDS_A_WORKER * len(cluster.workers)
+        rest = REST_SECONDS_A_WORKER * len(cluster.workers)
+        self._rests_until = cluster.now + (rest / 2 if self.groups else rest)
 
     def keeps(self, task: Task) -> bool:
         """Whether it is not to be moved over a link, as its input will be made again sooner."""
@@ -123,17 +128,19 @@ class Tails:
         backlogs.changed[helper] = None
         if part.key not in helper.held or (victim := task.worker) is None or victim is helper:
             return
-        if task.key in victim.assigned:
-            if (ahead := list(victim.assigned).index(task.key)) >= victim.slots:
-                self._stealing.recall(task, ahead, victim, helper)
-        elif task.state == QUEUED and may_move(self._cluster, task, victim, helper):
+        if not may_move(self._cluster, task, victim, helper):
+            return
+        if task.key in victim.assigned:  # it comes back only if it has not begun
+            self._stealing.recalled[task.key] = victim, helper
+            self._cluster.recall(victim, [task.key])
+        elif task.state == QUEUED:
             backlogs.add(task, self._shares.of(task), helper, hurried=True)
 
     def _foretell(self) -> list[_Machine]:
-        """The machines that have backlogs, earliest first. A worker's pace follows its last few
+        """The machines that have tasks, earliest first. A worker's pace follows its last few
         tasks, and its present one counts once it is overdue."""
         now, backlogs, machines = self._cluster.now, self._backlogs, dict[str, _Machine]()
-        for worker in backlogs.long:
+        for worker in backlogs.pool.workers if self.groups else backlogs.long:
             task = next(iter(worker.assigned.values()), None)
             if task is None or task.group.report.runs < LEAST_TIMED:
                 continue
@@ -202,7 +209,7 @@ class Tails:
         backlogs = self._backlogs
         rows = [
             [task for queue in backlogs[worker].queues.values() for task in queue.last(most)]
-            + list(islice(worker.assigned.values(), worker.slots, worker.slots + most))[::-1]
+            + _unbegun(worker, most)[::-1]
             for worker in machine.workers
         ]
         for depth in range(max(map(len, rows), default=0), 0, -1):
@@ -284,6 +291,16 @@ class Tails:
             self._helped.add(task)
             self._backlogs.idle.pop(helper, None)
         return has_begun
+
+
+def _unbegun(worker: Worker, most: int) -> list[Task]:
+    """Of its window: those that are queued, or whose input is on a disk or on its way."""
+    sent = list(islice(worker.assigned.values(), worker.slots + most))
+    parts = ((task, _only_large_input(task)) for task in sent[: worker.slots])
+    absent = (
+        t for t, it in parts if it and (it.key in worker.on_disk or it.key in worker.incoming)
+    )
+    return [*absent, *sent[worker.slots :]]
 
 
 def _is_slower(machine: _Machine, task: Task, machines: list[_Machine], ends: list[float]) -> bool:

@@ -30,6 +30,8 @@ from slackwater.core.state.records import (
 from slackwater.protocol.tasks import Done
 
 MATCHES_A_MISS = 4  # that a group's spare runs must give, or it gets no more
+KILLED_SECONDS = 2.0  # a shorter run that nobody needs is left to finish, which keeps its process
+OVERDUE_TIMES = 3
 FULLEST = 0.75  # of the cluster's memory and disk, past which there is no room for more copies
 
 
@@ -55,10 +57,9 @@ class SpareRuns:
         if any(task.state in (MISSING, HELD_BACK) for task in self._optional):
             self._give_up()
         self._count_unfinished()
-        self._wanted = set()
         for placement in self._placements.values():
             placement.tails.cycle(self)
-            self._wanted.update(placement.tails.groups)
+        self._wanted = {made for each in self._placements.values() for made in each.tails.groups}
         self._lineages = {}
         for result in [each for each, group in self._held.items() if group not in self._wanted]:
             del self._held[result]
@@ -79,7 +80,7 @@ class SpareRuns:
         if self._is_barred(result.group) or not self._is_plain(task):
             return None
         seconds = 0.0
-        for dep in task.deps:
+        for dep in (each for each in task.deps if not each.kept or each.error):
             if not (dep.hot or (dep.ready and dep.size <= NEGLIGIBLE_INPUT)):
                 return None
             if not dep.ready:
@@ -131,6 +132,15 @@ class SpareRuns:
         cluster.totals.tasks_recomputed += task.steps
         return True
 
+    def call_off(self, result: Result) -> None:
+        """Its taker has ended. A group's trial goes on while others may follow it."""
+        worker, group = self._running.get(result.key, (None, None))
+        if worker and group and (self.is_proven(group) or group not in self._wanted):
+            is_long = self._cluster.now - worker.strays[result.key].since > KILLED_SECONDS
+            if is_long:
+                del self._running[result.key]
+                self._cluster.recall(worker, [result.key], stop=True)
+
     def finished(self, worker: Worker, done: Done) -> None:
         """A stray has, and its copy has been judged."""
         runner, group = self._running.get(done.key, (None, None))
@@ -164,11 +174,17 @@ class SpareRuns:
             self._lifecycle.let_go(result)
 
     def _count_unfinished(self) -> None:
-        """Those that have failed, or were given back or lost."""
+        """Those that have failed, were given back or lost, or hold up their worker's own tasks."""
         for key, (worker, group) in list(self._running.items()):
             if key not in worker.strays:
                 del self._running[key]
                 self._missed[group] += group in self._wanted  # or else its inputs were let go
+            elif (own := next(iter(worker.assigned.values()), None)) is not None:
+                waited = self._cluster.now - max(worker.busy_since, worker.strays[key].since)
+                if waited > OVERDUE_TIMES * (group.longest + own.group.longest) + KILLED_SECONDS:
+                    del self._running[key]
+                    self._missed[group] += 1
+                    self._cluster.recall(worker, [key], stop=True)
 
     def _is_barred(self, group: Group) -> bool:
         return MATCHES_A_MISS * self._missed[group] > self._matched[group]
