@@ -80,7 +80,7 @@ but did not if these were a team's. With three machines that receive a third slo
 ## A machine that can't be reached
 
 A reader waited 8 s for each holder that it could not reach, six at a time, and forgot that after 30 s. Now those waits overlap, since they hold no turn.
-A request on an old link gives its turn up after 1.5 s of silence. The detour is kept for the whole machine, until a link to it opens in the background.
+A request on an old link gives its turn up once no link has brought anything for 1.5 s. The detour is kept for the whole machine, until a link to it opens in the background.
 Ten machines rechunked in 26 s with one of them cut from most others, against 115 s before, and 11 s with it lost.
 
 A test opens a link and sends nothing, so a path that loses only large packets passes it. Such a machine costs its readers 8 s after each test, at last every 16 s or so.

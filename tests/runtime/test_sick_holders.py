@@ -161,3 +161,27 @@ def test_more_links_open_at_once_while_they_open_promptly(monkeypatch):
 
     monkeypatch.setattr(ramp, "PROMPT_SECONDS", 600)
     asyncio.run(main())
+
+
+def test_requests_that_bring_nothing_give_their_turns_up(tmp_path, monkeypatch):
+    holder, arena, count = Holder(tmp_path, 0), Arena(64 * MIB), 2 * REQUESTS_A_SLOT
+
+    async def main():
+        asked = asyncio.Queue()
+
+        async def ignore(channel, _):
+            asked.put_nowait(await channel.receive(Decoder(GetSections)))
+            await asyncio.Future()
+
+        ports = [await listen("127.0.0.1", 0, "t", ignore, max_connections=9) for _ in range(count)]
+        holders = [(f"tcp://127.0.0.1:{e.port}", [holder.wanted[n]]) for n, e in enumerate(ports)]
+        parts = Threads(1), SimpleNamespace(leader=""), "t", int, Routes("t", None, None)
+        gathering = Gathering(256 * MIB, 1, arena, None, None, *parts)
+        gathering.start(Gather(Copy(99, 32 * MIB, 0, offset=0), SECTION, holders))
+        assert len({(await asyncio.wait_for(asked.get(), 30)).holder for _ in ports}) == count
+        for each in ports:
+            each.close()
+
+    monkeypatch.setattr(shuffle, "SILENT_SECONDS", 0.01)
+    monkeypatch.setattr("slackwater.net.blobs.STALL_SECONDS", 600)
+    asyncio.run(main())

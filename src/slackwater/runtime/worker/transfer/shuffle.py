@@ -36,7 +36,7 @@ from slackwater.serialization import buffer_head
 
 REQUESTS_A_SLOT = 6  # large ones under way at once; more only overflow a machine with many workers
 LARGE_REQUEST = MIB  # a smaller one takes only its share of a turn
-SILENT_SECONDS = 1.5  # after which a request gives up its turn: a live holder speaks each second
+SILENT_SECONDS = 1.5  # a live holder speaks each second
 LEAST_POSTED_HOLDERS = 2 * blocks.MOST_PEERS  # with fewer, the links serve for later outputs too
 CAP_A_LINK = 4 * MIB // 3  # an encrypted link takes about 50 KiB at each end
 LINK_SECONDS = 30.0  # for which an unused link is kept: a holder's turn may come that seldom
@@ -145,6 +145,7 @@ class Gathering:
         self._ended = ended
         self._pool = Pool(token, count_links(cap), LINK_SECONDS, BUSY_SECONDS)
         self._ramp = Ramp()
+        self._reading: set[Channel] = set()
         self._places = asyncio.Semaphore(max(count_at_once(cap), REQUESTS_A_SLOT * slots))
         self._turns = Allowance(REQUESTS_A_SLOT * slots * LARGE_REQUEST)
         self._links: dict[str, asyncio.Semaphore] = {}  # by holder
@@ -335,15 +336,25 @@ class Gathering:
 
     @contextlib.asynccontextmanager
     async def _turn(self, channel: Channel, size: int) -> AsyncIterator[None]:
+        """It is given up while nothing at all arrives, since the network then has room."""
+        loop = asyncio.get_running_loop()
+        timer: asyncio.TimerHandle
+
+        def check() -> None:
+            nonlocal timer
+            if loop.time() - max(each.last_heard for each in self._reading) >= SILENT_SECONDS:
+                give_back()
+            else:
+                timer = loop.call_later(SILENT_SECONDS / 3, check)
+
         async with self._turns.take(min(size, LARGE_REQUEST)) as give_back:
-            heard = channel.last_heard
-            timer = asyncio.get_running_loop().call_later(
-                SILENT_SECONDS, lambda: channel.last_heard == heard and give_back()
-            )
+            self._reading.add(channel)
+            timer = loop.call_later(SILENT_SECONDS, check)
             try:
                 yield
             finally:
                 timer.cancel()
+                self._reading.remove(channel)
 
     async def _read(self, request: _Request, channel: Channel, is_direct: bool) -> bool | None:
         """Whether the sections are intact, or None if a block is not there."""
