@@ -1,5 +1,7 @@
 # Sick machines
 
+Second runs and suspensions now follow [one verdict](one-verdict.md). The measures that only move work are as here.
+
 ## The problem
 
 On 14 real machines, one disk at 30 MiB/s took the nightly job from 34 s to 82, where killing that
@@ -218,20 +220,8 @@ A worker with a slow spill disk [pauses](../docs/reference/memory.md#spilling-an
 If the disk is 4 times slower than most, it passes on the tasks that would outrun the disk. At 12
 times, it keeps only what fits in memory, and takes no task that it would have to make room for.
 
-In two cases, a result whose only copy is on a slow machine is recomputed elsewhere, if that is
-quicker than fetching it:
+[The manual](../docs/reference/promises.md#sick-machines) says when a result there is made again.
 
-| The machine | What is recomputed | If |
-|---|---|---|
-| Has a disk that is 16 times slower than most | A task's input that is on that disk | What its worker has there would take over 5 s to read, or the worker that waits for it has finished no task for 5 s |
-| Keeps a shuffle waiting, and either has such a disk, or has sent under a fifth of what most have for 60 s, or under a sixteenth for 20 s | The shuffle's blocks and, if its disk is slow, the needed results on that disk | They would take over 5 s to send |
-
-That happens once, and includes any of the result's inputs that are gone or are on the same machine.
-It never happens to a small result, or to a task with [side
-effects](../docs/reference/promises.md#how-side-effects-are-detected). The first copy is kept until the second
-exists. If the first is read back before the second run is sent, that run is called off.
-
-The second case ends within seconds of the wait. A disk is measured by its reads and writes, once
-they end or have taken 3 s. So a disk that has recovered counts as slow until they show otherwise,
-for at most 120 s. A worker that has not used the disk for 5 s counts as no faster than the best of
-the workers there that have.
+A disk is measured by its reads and writes, once they end or have taken 3 s. So a disk that has
+recovered counts as slow until they show otherwise, for at most 120 s. A worker that has not used the
+disk for 5 s counts as no faster than the best of the workers there that have.
