@@ -54,7 +54,7 @@ def test_a_change_ends_only_once_nothing_depends_on_the_former_token():
     echo(desk, "w")
     assert second.ask("finish_change").value is True
     assert keys.accepted(0).keys() == {NEW, workers_token(NEW)}
-    assert desk.heard("w", Tokens)[-1].tokens == [workers_token(NEW)]
+    assert desk.heard("w", Tokens)[-1] == Tokens([workers_token(NEW)])
     assert second.ask("finish_change").value is False
 
 

@@ -80,7 +80,7 @@ def test_every_cache_is_cleared():
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/restore-revives-ended-token.md")
-def test_a_token_that_was_ended_after_the_backup_stays_ended_with_no_worker_left():
+def test_a_token_that_was_ended_after_the_backup_stays_ended():
     desk, _ = started()
     backup = deepcopy(desk.journal)
     operator(desk, 1, OLD).ask("change_token", token=NEW)

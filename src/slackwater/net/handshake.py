@@ -53,7 +53,6 @@ class Purpose(IntEnum):
     PACKAGE = 8  # asks the scheduler who has one, or a worker for its bytes
     BACKUP = 9
     FOLDER = 10  # asks a scheduler for its state folder's number
-    ENDED = 11  # gives a scheduler the seal that came with the end of this token
 
 
 class Verdict(IntEnum):

@@ -23,7 +23,6 @@ class Tokens(Message):
     """What opens workers' ports from now on, newest first. A worker says it back."""
 
     tokens: list[str]
-    seal: bytes = b""  # of the cluster's tokens, for a scheduler whose folder has ended ones
 
 
 class Keyring:

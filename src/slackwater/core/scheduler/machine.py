@@ -87,7 +87,6 @@ class SchedulerMachine:
             events.WorkerSpoke: lambda event: links.workers_spoke([(event.link, event.messages)]),
             events.WorkersSpoke: lambda event: links.workers_spoke(event.spoke),
             events.WorkerExited: lambda event: cluster.plugins.heard_last(event.words),
-            events.TokenEnded: lambda event: questions.access.follow(event.seal),
             events.ClientSpoke: links.client_spoke,
             events.Closed: links.closed,
             events.Tick: self._tick,

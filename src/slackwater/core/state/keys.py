@@ -4,11 +4,9 @@ from __future__ import annotations
 
 from collections.abc import Iterable
 
-from msgspec import msgpack
 from msgspec.structs import replace
 
 from slackwater.core.state.records import Session
-from slackwater.core.state.seals import opened, sealed
 from slackwater.core.state.stored import StoredKeys
 from slackwater.protocol.base import TASK_TICKET
 from slackwater.protocol.tokens import (
@@ -85,23 +83,6 @@ class Keys(Keyring):
             return replace(stored, tokens=self.tokens, ended=ended, doubted=[])
         others = [each for each in stored.given if each != digest]
         return replace(stored, given=[*others, digest][-REMEMBERED_TOKENS:])
-
-    def seal(self) -> bytes:
-        """What an older copy of this folder needs, to catch up with the tokens that have ended."""
-        stored = self.stored
-        text = msgpack.encode((stored.tokens, stored.ended))
-        return sealed(stored.users_key, text) if stored.ended and stored.users_key else b""
-
-    def after_seal(self, seal: bytes) -> StoredKeys | None:
-        """None unless it shows that one of the present tokens has ended."""
-        if not (self.stored.users_key and (text := opened(self.stored.users_key, seal))):
-            return None
-        tokens, ended = msgpack.decode(text)
-        if set(ended).isdisjoint(map(_digest, self.tokens)):
-            return None
-        ended = [*dict.fromkeys([*self.stored.ended, *self.stored.doubted, *ended])]
-        ended = [each for each in ended if each not in map(_digest, tokens)]
-        return replace(self.stored, tokens=tokens, ended=ended, doubted=[])
 
     def with_new(self, token: str) -> StoredKeys:
         return replace(self.stored, tokens=[token, *self.tokens], doubted=[])

@@ -35,7 +35,7 @@ from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Message, Output, Ping, Rejected
 from slackwater.protocol.plugins import LastWords
 from slackwater.protocol.tasks import Lease
-from slackwater.protocol.tokens import WORKER_TICKET, Tokens
+from slackwater.protocol.tokens import WORKER_TICKET
 from slackwater.protocol.trunk import Setup
 from slackwater.runtime import StartError
 from slackwater.runtime.liveness import watch_for_ended
@@ -74,7 +74,7 @@ MOST_UNSENT = 16 * MIB  # to one client, past which tasks' prints are dropped
 
 _EPOCH = time.time() - time.monotonic()
 _HELLO = Decoder(tuple[workers.Inventory | workers.Register | clients.ClientHello | LastWords])
-_LAST_WORDS, _TOKENS = Decoder(tuple[LastWords]), Decoder(Tokens)
+_LAST_WORDS = Decoder(tuple[LastWords])
 
 
 def now() -> float:
@@ -230,9 +230,6 @@ class Scheduler:
                 return None if is_users else await self._relay.packages.serve(channel)
             if purpose is Purpose.VACANCY:  # this one leads, and waits for no operator
                 return
-            if purpose is Purpose.ENDED:
-                async with asyncio.timeout(HELLO_SECONDS):
-                    return self._handle(events.TokenEnded((await channel.receive(_TOKENS)).seal))
             if purpose is Purpose.FOLDER:
                 return channel.send(self._folder)
             if purpose is Purpose.PROBE:  # and then it may go on as a control link

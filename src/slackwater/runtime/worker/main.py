@@ -49,7 +49,6 @@ from slackwater.runtime.serving import cannot_listen, end, listen_or_refuse, sto
 from slackwater.runtime.worker.arena import Arena
 from slackwater.runtime.worker.board import SharedBoard
 from slackwater.runtime.worker.effects import Performer
-from slackwater.runtime.worker.ended_tokens import EndedTokens
 from slackwater.runtime.worker.intents import Intents
 from slackwater.runtime.worker.pleas import Pleas
 from slackwater.runtime.worker.sightings import Sightings
@@ -131,7 +130,7 @@ class Worker:
         on_token: OnToken,
         on_losses: OnLosses,
     ) -> None:
-        self._on_token, self._ended_tokens = on_token, EndedTokens()
+        self._on_token = on_token
         self._on_losses, self._process_id = on_losses, int.from_bytes(os.urandom(7))
         self._schedulers = schedulers = Schedulers(
             scheduler, as_worker=True, file=settings.scheduler_file
@@ -336,7 +335,6 @@ class Worker:
                     raise StartError(str(error)) from None
                 if said != (said := str(error)):  # a state folder of its own has its own token
                     log.warning("waiting for a scheduler with the right state folder: %s", said)
-                await self._ended_tokens.tell(self._schedulers.addresses)
             except OSError as error:
                 log.debug("waiting for the scheduler: %s", error)
                 if self._schedulers.waited > QUIET_SECONDS and not has_warned:
@@ -374,7 +372,6 @@ class Worker:
             elif isinstance(message, Tokens):
                 if message.tokens[0] != self._token.tokens[0]:
                     self._on_token(message.tokens[0])  # before the answer lets the change finish
-                self._ended_tokens.note(self._token.tokens, message)
                 self._token.tokens = message.tokens
                 self._answer(message)
             elif isinstance(message, Rejected):

@@ -63,11 +63,6 @@ class WorkersSpoke(Event[None]):
 
 
 @dataclass(slots=True)
-class TokenEnded(Event[None]):
-    seal: bytes  # as in `Tokens`
-
-
-@dataclass(slots=True)
 class WorkerExited(Event[None]):
     words: LastWords
 

@@ -21,12 +21,7 @@ ANSWER_SECONDS = 10.0  # for which the end of a change waits for workers to have
 MOST_NAMED = 5
 RESTORED = (
     f"{OLD_FOLDER}, so users' limits and the cluster's token are as they were then. If that token "
-    "has been changed since, and no worker from before that is left, start the scheduler again "
-    "with the present one in SLACKWATER_TOKEN"
-)
-CAUGHT_UP = (
-    f"{OLD_FOLDER}, and a worker has shown that the cluster's token was ended since. The later one "
-    "has taken its place"
+    "has been changed since, start the scheduler again with the present one in SLACKWATER_TOKEN"
 )
 SUPERSEDED = (
     "the token in SLACKWATER_TOKEN has taken the place of the restored backup's, which has ended. "
@@ -72,7 +67,7 @@ class Access:
 
     def introduce(self, worker: Worker) -> None:
         if self._keys.stored.tokens:
-            self._cluster.tell(worker, Tokens(self._keys.workers.tokens, self._keys.seal()))
+            self._cluster.tell(worker, Tokens(self._keys.workers.tokens))
 
     def answer(self, asker: Session, question: q.AboutAccess) -> object:
         match question:
@@ -141,13 +136,6 @@ class Access:
             self._commit(replace(self._keys.stored, doubted=self._inherited))
             self._note_given()
         self._cluster.warnings.append(RESTORED)
-
-    def follow(self, seal: bytes) -> None:
-        """A worker has seen this folder's token end."""
-        if later := self._keys.after_seal(seal):
-            self._commit(later)
-            self._cluster.history.after_disk(self._announce)
-            self._cluster.warnings.append(CAUGHT_UP)
 
     def _end_former(self) -> None:
         self._commit(self._keys.without_former(self._durable.tickets, self._sessions()))
