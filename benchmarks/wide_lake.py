@@ -14,6 +14,7 @@ import json
 import multiprocessing
 import os
 import random
+import socket
 import sys
 import time
 from collections.abc import MutableSequence
@@ -36,6 +37,7 @@ from slackwater.protocol.observing import LONG_SECONDS, Seen, Sighting, Timed
 from slackwater.protocol.tasks import Acted
 from slackwater.serialization import serialize
 
+ROWS, ARTICLES = 1_000_000, 6_000_000  # only the client looks at the files
 WORKERS_A_MACHINE, ROOM, NETWORK_RATE = 8, 820 * MIB, 250e6
 LOOK_SECONDS = 0.9 * HEARTBEAT_SECONDS
 MODEL = serialize([1.0, 1.0])
@@ -199,9 +201,11 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=2000)
     parser.add_argument("--files", type=int, default=48_000)
     parser.add_argument("--folder", type=Path, required=True, help="keeps the input")
-    parser.add_argument("--port", type=int, default=8786, help="the bucket has the next but one")
-    parser.set_defaults(distinct=1, rows=1_000_000, articles=6_000_000)
+    parser.set_defaults(distinct=1, rows=ROWS, articles=ARTICLES)
     options = parser.parse_args()
+    with socket.create_server(("127.0.0.1", 0)) as unused:
+        options.port = unused.getsockname()[1] - 2  # the bucket takes the next but one
+    os.environ.update(AWS_EC2_METADATA_DISABLED="true", AWS_DEFAULT_REGION="us-east-1")
     options.folder.mkdir(parents=True, exist_ok=True)
     storage = {"key": "dummy", "secret": "dummy"}
     storage["endpoint_url"] = f"http://127.0.0.1:{options.port + 2}"

@@ -64,6 +64,7 @@ TINY = {
     "thrash": ("", "SCENARIOS = {'tiny': Tables((24,) * 2, 2, 6.0)}"),
     "tradeoffs": ("", "NODES, SEEDS, TRADEOFFS = 2, [0], {'': (['scans'], ['default'], USUAL)}"),
     "tradeoffs_processes": ("lopsided", "NODES, PACE, MIB = 1, 0, MIB // 40"),
+    "wide_lake": ("--files 8 --workers 3 --folder input", "ROWS, ARTICLES = 1000, 100"),
     "wide_night": ("--files 48 --columns 4 --workers 2 --lose 1", ""),
     "worker_cost": ("--tasks 100 --slots 1", ""),
 }
