@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import asyncio
+import ipaddress
 import os
+import socket
 from collections.abc import Coroutine
 from typing import Any
 
@@ -18,6 +20,14 @@ from slackwater.runtime.liveness import answer_liveness
 def cannot_listen(host: str, port: int, error: OSError) -> StartError:
     reason = os.strerror(error.errno) if error.errno and error.errno > 0 else str(error)
     return StartError(f"can't listen on port {port} of {host}: {reason}")
+
+
+def resolve(host: str, port: int) -> ipaddress.IPv4Address | ipaddress.IPv6Address:
+    """The address that is to be listened on."""
+    try:
+        return ipaddress.ip_address(socket.getaddrinfo(host, None)[0][4][0])
+    except OSError as error:
+        raise cannot_listen(host, port, error) from None
 
 
 async def listen_or_refuse(

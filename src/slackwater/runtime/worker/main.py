@@ -5,11 +5,9 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import gc
-import ipaddress
 import logging
 import os
 import signal
-import socket
 import time
 from collections.abc import Callable
 from typing import Any
@@ -45,7 +43,7 @@ from slackwater.protocol.tokens import Keyring, Tokens
 from slackwater.protocol.truces import Farewell
 from slackwater.runtime import StartError
 from slackwater.runtime.health import answering_probes
-from slackwater.runtime.serving import cannot_listen, end, listen_or_refuse, stop_on_error
+from slackwater.runtime.serving import end, listen_or_refuse, resolve, stop_on_error
 from slackwater.runtime.worker.arena import Arena
 from slackwater.runtime.worker.board import SharedBoard
 from slackwater.runtime.worker.effects import Performer
@@ -211,7 +209,8 @@ class Worker:
         loop.add_signal_handler(signal.SIGTERM, self._terminate, events.Signal.TERMINATED)
         loop.add_signal_handler(signal.SIGUSR1, self._terminate, events.Signal.DISMISSED)
         try:
-            self._bound = _resolve(settings)  # once, as a later look-up may fail for a while
+            # Once, as a later look-up may fail for a while.
+            self._bound = resolve(settings.host, settings.port)
             peers = count_links(settings.memory_limit) + COPY_LINKS
             self._listener = await listen_or_refuse(
                 settings.host, settings.port, self._token, self._serve_peer, peers
@@ -491,10 +490,3 @@ class Worker:
                 assert self._channel is not None
                 self._channel.send(messages[start:count])
                 start = count
-
-
-def _resolve(settings: WorkerSettings) -> ipaddress.IPv4Address | ipaddress.IPv6Address:
-    try:
-        return ipaddress.ip_address(socket.getaddrinfo(settings.host, None)[0][4][0])
-    except OSError as error:
-        raise cannot_listen(settings.host, settings.port, error) from None
