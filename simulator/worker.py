@@ -194,8 +194,7 @@ class Worker(Peer):
             if (slot := self.slots.get(each.index)) and slot.is_seen_to_have_acted:
                 self.report(events.Acted(each.index))
         if now - began >= WINDOW_SECONDS:
-            lost = {it.task.run.key: stood for it in running if it.task}
-            self.report(events.Hindered(now - began, lost))
+            self.report(events.Hindered(now - began, stood, {}))
             began, stood = now, 0.0
         self._standstill = began, stood, now + self.world.pace.worker_tick
 

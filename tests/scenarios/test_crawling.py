@@ -74,3 +74,11 @@ def test_a_run_that_is_told_to_leave_does_unless_it_has_had_an_effect(has_effect
     stage.cluster.tell(worker, Leave([each.number for each in worker.runs.values()], "it must"))
     assert stage.run_until(lambda: client.completed, 30) and not client.failures
     assert tasks[0].runs == 2 - has_effect
+
+
+def test_a_machine_that_crawls_with_no_task_is_given_none():
+    stage = Stage(4)
+    for turn in range(20):
+        stage.cause.later(1.0 * turn, stage.cause.freeze, "w0", 0.95)
+    assert stage.run_until(lambda: stage.cluster.workers["w0"].slow, 10)
+    assert not any(stage.cluster.workers[name].slow for name in stage.names[1:])

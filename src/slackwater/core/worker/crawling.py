@@ -40,24 +40,28 @@ class Crawling:
         self._slots = slots
         self._tasks = tasks
         self._spells: dict[Task, _Spell] = {}
+        self._crawls = False  # by the latest measurement
         self._orders: list[Leave] = []
 
     def hindered(self, news: Hindered) -> None:
         """The driver has just reported any effects."""
-        earlier, self._spells = self._spells, {}
-        if not any(self._loss(each, news) for each in self._slots.all):
+        earlier, self._spells, had_crawled = self._spells, {}, self._crawls
+        stood = news.stood if news.stood >= CRAWLING * news.seconds else 0.0
+        self._crawls = bool(stood) or any(self._loss(each, news) for each in self._slots.all)
+        if not self._crawls:
             return
         self._tasks.board.clear()
-        total, share, leaving = 0.0, 1.0, list[Process]()
+        total, share, leaving = 0.0, stood / news.seconds, list[Process]()
         for slot in self._slots.all:
             if (task := slot.task) and (lost := self._loss(slot, news)):
                 age, spell = self._store.now - slot.started, earlier.get(task) or _Spell()
                 self._spells[task], spell.lost = spell, spell.lost + lost
-                total, share = total + lost, min(share, lost / min(age, news.seconds))
+                total, share = total + lost, max(share, lost / min(age, news.seconds))
                 if spell.may_leave and spell.lost >= max(LEAST_LOST, age - spell.lost):
                     leaving.append(slot)
         keys, times = [each.run.key for each in self._spells], 1 / max(1 - share, 1 / MOST_TIMES)
-        self._store.outbox.append(Report(keys, total if earlier else 0.0, times))
+        total = max(total, stood * self._slots.count)  # others wait for its results too
+        self._store.outbox.append(Report(keys, total if had_crawled else 0.0, times))
         self._give_back(leaving, "its machine crawls")
 
     def may_leave(self, answer: MayLeave) -> None:
@@ -77,8 +81,10 @@ class Crawling:
 
     def _loss(self, slot: Process, news: Hindered) -> float:
         """0 unless its task has lost most of its time."""
-        seconds = min(news.seconds, self._store.now - slot.started)
-        lost = min(news.lost.get(slot.task.run.key, 0.0), seconds) if slot.task else 0.0
+        if slot.task is None or (age := self._store.now - slot.started) < WINDOW_SECONDS:
+            return 0.0
+        seconds = min(news.seconds, age)
+        lost = min(max(news.stood, news.starved.get(slot.task.run.key, 0.0)), seconds)
         return lost if lost >= CRAWLING * seconds else 0.0
 
     def _give_back(self, slots: list[Process], reason: str) -> None:

@@ -187,10 +187,11 @@ class SlotDied(Struct, gc=False):
 
 
 class Hindered(Struct, gc=False):
-    """Of the last `seconds`, its machine has cost these running tasks so many, by key."""
+    """Of the last `seconds`, the worker stood still for some, and its tasks waited for a core."""
 
     seconds: float
-    lost: dict[int, float]
+    stood: float
+    starved: dict[int, float]  # by key
 
 
 class StuckOnDisk(Struct, gc=False):

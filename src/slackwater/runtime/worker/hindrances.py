@@ -1,4 +1,4 @@
-"""Measures the time that a worker's long tasks lose to their machine."""
+"""Measures the time that a worker and its long tasks lose to their machine."""
 
 from __future__ import annotations
 
@@ -11,7 +11,7 @@ from slackwater.core.worker.events import Hindered
 from slackwater.runtime.worker.sightings import Running
 from slackwater.system.cores import thread_times
 
-TIMER_SECONDS = 0.05
+TIMER_SECONDS, LATE_SECONDS = 0.05, 0.25
 LEAST_CORE = 0.25  # a task that gets more may be waiting only for its own threads
 
 
@@ -22,28 +22,28 @@ class Hindrances:
     def __init__(self) -> None:
         self._timer: asyncio.TimerHandle | None = None
         self._threads: dict[Running, dict[int, tuple[float, float]]] = {}
-        self._began, self._stood = time.monotonic(), 0.0
+        self._began, self._stood, self._was_late = time.monotonic(), 0.0, False
         self._expect(HEARTBEAT_SECONDS)
 
     def measure(self, running: list[Running]) -> Hindered | None:
         """Called on each tick. Those are at most a heartbeat apart, so they stand in for the timer
-        until there is a long task."""
-        now = time.monotonic()
+        until one is late, or there is a long task."""
+        now, news = time.monotonic(), None
         self._note_lateness()
+        watched = [each for each in running if now - each.started > WINDOW_SECONDS]
+        if (seconds := now - self._began) >= WINDOW_SECONDS:
+            earlier, self._threads = self._threads, {e: thread_times(e.pid) for e in watched}
+            pairs = ((e, earlier.get(e, times), times) for e, times in self._threads.items())
+            starved = {each.key: _starved(old, new, seconds) for each, old, new in pairs}
+            news = Hindered(seconds, self._stood, starved)
+            self._was_late, self._began, self._stood = self._stood > LATE_SECONDS, now, 0.0
         if self._timer is not None:
             self._timer.cancel()
-        if not (watched := [each for each in running if now - each.started > WINDOW_SECONDS]):
-            self._began, self._stood, self._timer, self._threads = now, 0.0, None, {}
+        if watched or self._was_late or self._stood > LATE_SECONDS:
+            self._set_timer()
+        else:
             self._expect(HEARTBEAT_SECONDS)
-            return None
-        self._set_timer()
-        if (seconds := now - self._began) < WINDOW_SECONDS:
-            self._threads = self._threads or _times_of(watched)
-            return None
-        stood, earlier, threads = self._stood, self._threads, _times_of(watched)
-        self._began, self._stood, self._threads = now, 0.0, threads
-        starved = {e.key: _starved(earlier.get(e, it), it, seconds) for e, it in threads.items()}
-        return Hindered(seconds, {key: max(each, stood) for key, each in starved.items()})
+        return news
 
     def _expect(self, seconds: float) -> None:
         self._due, self._used = time.monotonic() + seconds, time.process_time()
@@ -59,10 +59,6 @@ class Hindrances:
     def _note_lateness(self) -> None:
         """Less the time for which the worker itself was busy."""
         self._stood += max(time.monotonic() - self._due - (time.process_time() - self._used), 0.0)
-
-
-def _times_of(tasks: list[Running]) -> dict[Running, dict[int, tuple[float, float]]]:
-    return {each: thread_times(each.pid) for each in tasks}
 
 
 def _starved(

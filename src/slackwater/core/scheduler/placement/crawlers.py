@@ -38,7 +38,7 @@ class Crawlers:
             self._allowed = {each: None for each in self._allowed if each.alive}
             self._allowed[worker] = None
             if news.lost:
-                worker.overdue += news.lost
+                worker.overdue += news.lost if worker.assigned or worker.held else 0.0
                 cluster.speeds.crawls(worker, news.times, SUSPECT_SECONDS)
                 self._backlogs.changed[worker] = None  # so that it passes its backlog on
             for task in filter(None, map(worker.assigned.get, news.keys)):
