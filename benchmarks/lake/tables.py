@@ -62,7 +62,10 @@ class Night:
     def phases(self) -> Iterator[dict[str, str]]:
         """A phase's shares are of the time from the 90% of the one before to its own."""
         yield {"Phase": "Until the first task"} | self.shares(0, start := self.slots.a.min())
-        jobs = self.slots[self.slots.job >= 0].groupby("job")
+        slots = self.slots[self.slots.job >= 0]
+        fitted = self.record["marks"].get("fitted", np.inf) - self.record["began"]
+        # A file that is read again after the fit is read for the scores.
+        jobs = slots.groupby(slots.job.where(slots.a < fitted, slots.job.max()))
         for name, (_, job) in zip(PHASES, jobs, strict=False):
             ends = job.groupby("who").b.max()
             most = max(ends.quantile(0.9), start + 0.01)
