@@ -39,7 +39,7 @@ Of the 37 scenarios of `benchmarks.placement`, `heavy-tail` fell from 5.35 s to 
 
 **What stands in the way.** A machine scores ten parts a second, and its link carries one. So it can shed a tenth of its work at most,
 however early it starts, and the last real machine had lost 27% of its cores. Reading the file again elsewhere would need no link. But a finished
-task runs twice only to avoid a sick machine, and we left that promise alone.
+task runs twice only to avoid a sick machine, and we left that promise alone. [Spare runs](spare-runs.md) have since done that, and that entry traces the sixteen tasks below.
 
 ## Gathers that hold slots
 
