@@ -45,6 +45,10 @@ All together, in turn with the build before:
 **It costs** up to 1 GiB more read back, of 8, and an idle process for 8 s longer. `sessions`, `join` and
 `nightly`, sized to spill, took the same time within their spread.
 
+At a cap of 640 MiB that process takes room from a shuffle's blocks: idle workers of a fleet held 22 MiB more, and
+shuffles on 4 and 16 workers spilled 1% and 4% more. So only one that holds under a 24th of memory stays longer, which was
+not timed on a fleet. Free heap causes no write, since it goes before any result that is not on disk.
+
 **On 168 workers it gained less.** In one run each, without the huge pages and with other changes, reading took 25.7 s
 against 25.9, and scoring 18.6 against 19.7. Cores were 97% busy but for each phase's first and last seconds. The bucket
 and the benchmark's own audit of memory, which took a tenth of the one machine that was profiled, had filled most gaps already.

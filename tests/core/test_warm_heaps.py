@@ -5,7 +5,9 @@ import pytest
 from slackwater.config.limits import MIB
 from slackwater.core.worker import effects
 from slackwater.core.worker.effects import End
-from slackwater.protocol.memory import NeedMemory, Recount
+from slackwater.protocol.memory import Holding, NeedMemory, Recount
+from slackwater.protocol.slots import Result
+from tests.core.node import CHECKSUM
 from tests.core.test_admission import Busy
 from tests.core.test_lending import index_of, with_a_reader
 
@@ -55,10 +57,13 @@ def test_running_tasks_keep_their_heaps_if_the_largest_is_enough():
     assert [each.slot for each in trims] == [2]
 
 
-def test_a_borrowers_process_outlasts_a_lull():
+@pytest.mark.parametrize("size", [10, 50])
+def test_a_borrowers_process_outlasts_a_lull_if_it_is_small(size):
     node = with_a_reader()
-    node.finishes(index_of(node, 3)), node.finishes(0)
-    for ticks, ended in (8, 0), (16, 1):
+    for slot in index_of(node, 3), 0:
+        node.held[slot] = size, 0
+        node.says(slot, Holding(size * MIB, size * MIB), Result(1, CHECKSUM, 0.1, b"x"))
+    for ticks, ended in (8, size == 50), (16, size == 10):
         for _ in range(ticks):
             node.wait(0.5)
         assert len(node.take(End)) == ended

@@ -20,6 +20,7 @@ from slackwater.protocol.slots import COVER_MARK, ONE_SLOT, Granted
 MOST_FRESH = 8  # task processes that are new Pythons; a worker with more slots forks the rest
 SPARE_SECONDS = 2.0  # for which an idle process is kept, when there are more processes than slots
 LENDING_SECONDS = 10.0  # or so long while slots are being lent, as a new one must connect afresh
+LENDING_SHARE = 24  # if it holds under this fraction of usable memory, as results spill instead
 BLOATED = 32 * MIB  # growth past which replacing an idle process is always worth its imports
 
 
@@ -229,7 +230,7 @@ class Pool:
 
     def _end_spares(self, is_short: bool) -> None:
         most, now = self.count + len(self.seceded), self._store.now
-        patience = LENDING_SECONDS if now < self.lent_at + LENDING_SECONDS else SPARE_SECONDS
+        is_lending = now < self.lent_at + LENDING_SECONDS
         for each in self._idle() if len(self.all) > most else ():
             # The last fork of an image may have cached what its next task needs.
             others = (other for other in self.all if other is not each and not other.kept)
@@ -237,6 +238,8 @@ class Pool:
             line = self.setup.lines.get(each.line)
             is_last = not any(line and self._is_of(other, each.holder, line) for other in others)
             is_last = is_last and self.files.may_be_wanted(each.outfit)
+            is_small = each.held < self._ledger.usable // LENDING_SHARE
+            patience = LENDING_SECONDS if is_lending and is_small else SPARE_SECONDS
             is_stale = not is_last and now > each.started + patience
             if len(self.all) > most and (is_short or is_stale) and not each.values:
                 self.end(each)
