@@ -40,6 +40,13 @@ def crash_loop(world: World, machine: str, every: float, seconds: float) -> None
             world.after(turn * every, Faults(world).crash, name, every / 4)
 
 
+def crawl(world: World, machine: str, every: float, seconds: float) -> None:
+    """It runs for a twentieth of each such time."""
+    for name in on_machine(world, machine):
+        for turn in range(int(seconds / every)):
+            world.after(turn * every, Faults(world).freeze, name, 0.95 * every)
+
+
 def suspended(world: World) -> set[str]:
     """The machines that are, as sick."""
     workers = world.scheduler.machine.cluster.workers.values()
@@ -67,13 +74,15 @@ def build(seed: int) -> World:
     for machine in sick:
         at, seconds = random.uniform(0, 4), between(random, 5, LONGEST_SECONDS)
         over = max(over, at + seconds + 15)  # by when any truce has ended too
-        match random.randrange(4):
+        match random.randrange(5):
             case 0 | 1:
                 world.after(at, slow_link, world, machine, between(random, 30, 10_000), seconds)
             case 2:
                 world.after(at, half_cut, world, machine, random.choice(fleet.machines), seconds)
             case 3:
                 world.after(at, crash_loop, world, machine, between(random, 3, 10), seconds)
+            case 4:
+                world.after(at, crawl, world, machine, between(random, 0.5, 3), seconds)
         for _ in range(random.choice([0, 0, 6])):  # as its link to the scheduler is sick too
             name = random.choice(on_machine(world, machine))
             world.after(at + random.uniform(0, seconds), faults.reset, name)

@@ -35,6 +35,7 @@ from slackwater.protocol.exchanges import MeasureSections
 from slackwater.protocol.memory import FromGate
 from slackwater.protocol.slots import FromSlot, Outcome
 from slackwater.protocol.store import Deposit, Object, Proxy
+from slackwater.runtime.worker.sightings import HALTED_SECONDS
 from slackwater.runtime.worker.transfer.senders import Senders
 from slackwater.system.packing import PIECE_BYTES
 
@@ -70,7 +71,7 @@ class Worker(Peer):
         self._process = world.random.getrandbits(62)
         self._gatherings: dict[int, Gathering] = {}
         self.proxied: dict[int, list[Object]] = {}  # by exchange
-        self._reading_until = 0.0
+        self._reading_until, self._ticked = 0.0, world.clock.now
         self.senders = Senders(self.report, lambda: world.clock.now)
         self.catalogue: dict[int, Copy] = {}
         self._standstill = self.clock.now, 0.0, self.clock.now  # since when, how long, next tick
@@ -177,6 +178,9 @@ class Worker(Peer):
 
     def _tick(self) -> None:
         self.senders.tick()
+        late, self._ticked = self.clock.now - self._ticked, self.clock.now
+        if late > max(HALTED_SECONDS, 2 * self.world.pace.worker_tick) and self.socket is not None:
+            self.socket.send([link.Halted()])
         for slot in list(self.slots.values()):
             slot.end_if_overheld()
         if self._reading_until > self.world.clock.now:

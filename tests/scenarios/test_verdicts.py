@@ -56,6 +56,15 @@ def test_a_sick_machine_is_given_up_as_a_whole_and_costs_one_wait_more_than_its_
     assert all(each.shunned for each in stage.cluster.workers.values() if each.host in expected)
 
 
+def test_a_machine_that_crawls_is_given_up_though_it_sends_plenty_whenever_it_runs():
+    stage = fleet(8, 2, link_rate=25e9)
+    stage.add_client(lambda client: shapes.shuffle(client, 400, 4 * MIB))
+    assert stage.run_until(lambda: stage.totals.bytes_exchanged, 10.0)
+    sick.crawl(stage, "m0", 1.0, 30.0)
+    until_suspended(stage, 15.0)
+    assert sick.suspended(stage) == {"m0"}
+
+
 @pytest.mark.parametrize("factors", [[2, 1] * 4, [2] + [1] * 7, [100] * 8, [100] + [50] * 7])
 def test_machines_that_are_all_slow_or_differ_twofold_are_kept(factors):
     stage = machines()

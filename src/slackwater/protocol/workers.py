@@ -202,6 +202,10 @@ class Awaited(Message):
     rate: float = 0.0  # bytes a second of its prompt requests, while any was under way; or 0
 
 
+class Halted(Message):
+    """This worker has just stood still for longer than a reader waits before it says so."""
+
+
 class Unanswered(Message):
     """Running tasks whose connections have had no answer for some seconds."""
 
@@ -271,7 +275,7 @@ OfExchanges = SectionSizes | Stalled
 FromStore = Locate | Fetched | Declined | Offer | Vouched | Spilled | Damaged | OfExchanges
 ToStore = Source | Acquire | Vouch | Free | Keep | Assemble | Directory | MeasureSections
 OfFolder = Stamps | HeldLocks | DeleteUnclaimed | ListUnclaimed | Inherited
-FromWatchers = Spent | Seen | Timed | Probed | Awaited | Unanswered | PluginState
+FromWatchers = Spent | Seen | Timed | Probed | Awaited | Halted | Unanswered | PluginState
 OfHoldings = Inventory | Bequest | Inherited | Deposited | Unserved | Intent
 OfItself = Register | Health | Heeded | Fenced | Farewell
 ToItself = WorkerWelcome | Rejected | Stop | Jury | Fence | UseStore | Deposit | IntentRecorded

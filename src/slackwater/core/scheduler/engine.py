@@ -230,6 +230,7 @@ class Engine:
             workers.Health: members.heartbeat,
             Spent: self.accounts.spent,
             workers.Unanswered: self.misfits.unanswered,
+            workers.Halted: self.verdicts.holdups.halted,
             workers.Awaited: self.verdicts.heard,
             SectionSizes: self.exchanges.measured,
             Stalled: self.exchanges.stalled,

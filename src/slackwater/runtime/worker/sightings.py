@@ -5,8 +5,10 @@ from __future__ import annotations
 import random
 import time
 from collections.abc import Callable
+from math import inf
 from typing import NamedTuple
 
+from slackwater.config.limits import HEARTBEAT_SECONDS
 from slackwater.protocol.live import Loaded
 from slackwater.protocol.observing import (
     LONG_SECONDS,
@@ -16,7 +18,7 @@ from slackwater.protocol.observing import (
     Sighting,
     Timed,
 )
-from slackwater.protocol.workers import Unanswered
+from slackwater.protocol.workers import Halted, Unanswered
 from slackwater.runtime.measures import process_tree
 from slackwater.runtime.worker.unanswered import Dialling
 from slackwater.system.cgroups import usable_cores
@@ -24,6 +26,7 @@ from slackwater.system.cores import Cores, CoreTimes
 
 LOOK_SECONDS = 0.4  # at least, between looks
 STALE_SECONDS = 2.0  # for the cores' counters, and for what a task process said of its step
+HALTED_SECONDS = 1.5 * HEARTBEAT_SECONDS  # between two ticks, in which it did not run
 MOST_SAMPLED = 8  # tasks whose threads are looked at in one look
 REMEMBERED_GROUPS = 256
 
@@ -36,12 +39,13 @@ class Running(NamedTuple):
 
 
 class Sightings:
-    def __init__(self, send: Callable[[Seen | Timed | Unanswered], None]) -> None:
+    def __init__(self, send: Callable[[Seen | Timed | Halted | Unanswered], None]) -> None:
         self.dialling = Dialling(send)
         self._send = send
         self._cores = Cores()
         self._times: tuple[float, CoreTimes] | None = None  # with when they were read
         self._looked = 0.0
+        self._called = inf, 0.0  # by the clock, and by this process's own
         self._steps: dict[int, tuple[str, float, float]] = {}  # by key: since when, and said when
         self._slowest: dict[int, list[float]] = {}  # by group: the longest times that were sent
 
@@ -62,7 +66,11 @@ class Sightings:
                 del self._slowest[next(iter(self._slowest))]
 
     def look(self, running: list[Running]) -> None:
-        now = time.monotonic()
+        """Called on each tick."""
+        now, (called, used) = time.monotonic(), self._called
+        self._called = now, time.process_time()
+        if now - called - (self._called[1] - used) > HALTED_SECONDS:
+            self._send(Halted())
         if now - self._looked < LOOK_SECONDS:
             return
         self._looked = now

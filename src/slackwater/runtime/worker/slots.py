@@ -64,6 +64,7 @@ from slackwater.runtime.worker.sightings import Running, Sightings
 from slackwater.runtime.worker.spill.file import SpillFile
 from slackwater.runtime.worker.ties import Ties
 from slackwater.runtime.worker.transfer.packages import Packages
+from slackwater.runtime.worker.unanswered import Watched
 from slackwater.runtime.worker.watchdog import Watchdog
 from slackwater.system.module_copies import Copies
 from slackwater.task.environment import task_environment
@@ -205,7 +206,9 @@ class SlotDriver:
             self._report_effects()
             self._report(hindered)
         pages = {each.pid: each.gate.shared for each in self._processes.values() if each.is_up}
-        self._sightings.dialling.look([(e.key, e.started, pages[e.pid]) for e in running])
+        self._sightings.dialling.look(
+            [Watched(e.key, e.started, e.pid, pages[e.pid]) for e in running]
+        )
         self._signpost.show(self._schedulers.addresses)
         if (now := time.monotonic()) > self._tied_at + TIE_SECONDS:
             self._tied_at = now

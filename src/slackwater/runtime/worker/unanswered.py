@@ -4,9 +4,12 @@ store. Their libraries would go on trying for minutes."""
 from __future__ import annotations
 
 import contextlib
+import os
+import re
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import NamedTuple
 
 from slackwater.protocol.tasks import OBJECTS
 from slackwater.protocol.workers import Unanswered
@@ -14,48 +17,67 @@ from slackwater.system.gate_page import Page
 from slackwater.system.writes import SIGNS
 
 LOOK_SECONDS = 1.0  # at least, between looks at the kernel's table
-REST_TIMES = 100  # as long as the last one took, since the table has every socket of the machine
-SYN_SENT, LEAST_RESENT = b"02", 2  # its state, and times that the first packet was sent again
+REST_TIMES = 200  # as long as the last one took, since the table has every socket of the machine
+RESENDING_SECONDS = 2.0  # at least, that it takes to send a packet as often as this finds:
+# twice again to connect (state 2), or four times on an open connection (state 1).
+_UNANSWERED = re.compile(
+    rb":(\w{4}) (?:02 \S+ \S+ 0{7}[2-9A-F]|01 \S+ \S+ 0{7}[4-9A-F]) +\d+ +\d+ (\d+) "
+)
+
+
+class Watched(NamedTuple):
+    key: int
+    started: float
+    pid: int
+    page: Page
 
 
 class Dialling:
-    def __init__(self, send: Callable[[Unanswered], None], net: Path = Path("/proc/net")) -> None:
+    def __init__(self, send: Callable[[Unanswered], None], proc: Path = Path("/proc")) -> None:
         self._send = send
-        self._net = net
-        self._since: dict[int, float] = {}  # by key: when it was first seen to be connecting
-        self._rests_until = 0.0
+        self._proc = proc
+        self._waited: dict[int, float] = {}  # by key
+        self._looked = self._rests_until = 0.0
 
-    def look(self, running: list[tuple[int, float, Page]]) -> None:
-        """Takes each one's key, start and page. One is reported once it has waited for as long as
-        it had run, if starting it again would repeat nothing."""
+    def look(self, running: list[Watched]) -> None:
+        """A task is reported once it has waited for half its time, if starting it again would
+        repeat nothing."""
         now = time.monotonic()
-        dialling = [each for each in running if each[2].dialled > 0]
-        self._since = {key: self._since.get(key, now) for key, *_ in dialling}
-        due = [
-            (key, page)
-            for key, started, page in dialling
-            if now - self._since[key] > max(self._since[key] - started, LOOK_SECONDS)
-            if not (page.has_sent or page.has_appended) and page.sent_to in (0, page.dialled)
-        ]
+        due = [e for e in running if now - e.started > RESENDING_SECONDS and _only_port(e.page)]
         if not due or now < self._rests_until:
             return
-        ports = self._unanswered_ports()
+        ports, seconds, self._looked = self._unanswered(), now - self._looked, now
         self._rests_until = now + max(LOOK_SECONDS, REST_TIMES * (time.monotonic() - now))
-        waiting = [(key, page) for key, page in due if page.dialled in ports]
-        keys = [key for key, page in waiting if not (page.effects or page.changed.size)]
-        storing = [key for key, page in waiting if _has_changed_only_objects(page)]
+        waiting = [e for e in due if ports and _only_port(e.page) in map(ports.get, self._files(e))]
+        waited = self._waited = {e.key: self._waited[e.key] for e in due if e.key in self._waited}
+        for key, *_ in waiting:
+            waited[key] = waited[key] + seconds if key in waited else RESENDING_SECONDS
+        stuck = [each for each in waiting if 2 * waited[each.key] > now - each.started]
+        keys = [each.key for each in stuck if not (each.page.effects or each.page.changed.size)]
+        storing = [each.key for each in stuck if _has_changed_only_objects(each.page)]
         if keys or storing:
             self._send(Unanswered(keys, storing))
 
-    def _unanswered_ports(self) -> set[int]:
-        ports = set()
+    def _unanswered(self) -> dict[str, int]:
+        """The port of each such socket, by its name as a file."""
+        ports: dict[str, int] = {}
         for name in "tcp", "tcp6":
             with contextlib.suppress(OSError):  # there is no IPv6
-                for line in (self._net / name).read_bytes().splitlines()[1:]:
-                    _, _, peer, state, _, _, resent, _ = line.split(maxsplit=7)
-                    if state == SYN_SENT and int(resent, 16) >= LEAST_RESENT:
-                        ports.add(int(peer.rpartition(b":")[2], 16))
+                found = _UNANSWERED.findall((self._proc / "net" / name).read_bytes())
+                ports |= {f"socket:[{inode.decode()}]": int(port, 16) for port, inode in found}
         return ports
+
+    def _files(self, task: Watched) -> list[str]:
+        with contextlib.suppress(OSError):  # it has just closed one, and will be looked at again
+            return [os.readlink(each) for each in (self._proc / f"{task.pid}/fd").iterdir()]
+        return []
+
+
+def _only_port(page: Page) -> int:
+    """That it has connected or sent to. 0 if there are several, or it has done what is unknown."""
+    port: int = page.dialled or page.sent_to
+    is_known = page.sent_to in (0, port) and not (page.has_sent or page.has_appended)
+    return port if is_known and port > 0 else 0
 
 
 def _has_changed_only_objects(page: Page) -> bool:

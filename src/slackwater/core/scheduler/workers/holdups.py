@@ -16,13 +16,14 @@ from statistics import median_high
 from slackwater.core.scheduler.tasks.rescue import has_sick_disk
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Worker
-from slackwater.protocol.workers import Awaited
+from slackwater.protocol.workers import Awaited, Halted
 
 STANDING_OUT = 1.5  # times as many waits as the other end is part of, for one end to be blamed
 TOLERATED = 5.0  # times as slow as most machines, and only the time beyond that is charged
 LEAST_CAPACITY = 12.5e6  # bytes a second, that a machine is taken to have until it is waited for
 CAPACITY_HALVES = 20.0  # seconds after it was shown, as other work may move bytes less quickly
 ALWAYS_READING = 0.6  # of the time, on average over its workers
+HALTING_SECONDS = 2.5  # after a worker stood still, for which waits for it count in full
 LATELY = 10.0  # seconds for which a detour, or a machine's having sent, is remembered
 
 _Waits = defaultdict[Worker, set[Worker]]  # by reader, the holders on other machines
@@ -41,6 +42,7 @@ class Holdup:
     rate: float = 0.0  # bytes a second that it moved, at most
     usual: float = 0.0  # and that most machines would have
     is_alone: bool = False  # in waiting, with its one partner, which may as well be to blame
+    is_halting: bool = False  # it keeps standing still, however much it sends in between
     is_reading: bool = False  # its readers wait for its disk
 
     @property
@@ -74,15 +76,22 @@ class Holdups:
         self._capacities: dict[str, float] = {}  # bytes a second for each worker, by machine
         self._prompt: dict[Worker, float] = {}  # see Awaited.rate
         self._detours: dict[tuple[str, str], float] = {}  # when one machine last relayed another
+        self._still: set[Worker] = set()
+        self._halted: dict[Worker, float] = {}  # when each last said so
         self._sent_at: dict[str, float] = {}
 
     def heard(self, reader: Worker, news: Awaited) -> None:
+        if self._stands_still(reader):  # the next count may come just after it has got on
+            self._still.add(reader)
         if news.rate:
             self._prompt[reader] = news.rate
         for waits, addresses in (self._late, news.senders), (self._relayed, news.relayed):
             for holder in self._cluster.find_workers(addresses):
                 if holder.host != reader.host:
                     waits[reader].add(holder)
+
+    def halted(self, worker: Worker, _: Halted) -> None:
+        self._halted[worker] = self._cluster.now
 
     def lagged(self, reader: Worker, key: int) -> None:
         """It is about to go to the end of a broadcast's line, and another to take its place."""
@@ -105,11 +114,12 @@ class Holdups:
         slow_disks = {h for h in cluster.speeds.timed_disks if has_sick_disk(cluster, h)}
         slow = _blame(late, False, slow_disks | suspended)
         self._learn_capacities(sent, late, slow, seconds)
-        prompt, self._prompt = self._prompt, {}
+        halting = self._halting()
+        prompt, self._prompt, were_still, self._still = self._prompt, {}, self._still, set()
         found = slow + (_blame(relayed, True, suspended) if self._most_are_sending() else [])
         if not (found := [each for each in found if each.host in cluster.hosts]):
             return []
-        still = {each for each in late if self._stands_still(each)}
+        still = {each for each in late if each in were_still or self._stands_still(each)}
         waiting = still | {each for each in relayed if each.assigned}
         behind = {w: _slots(filter(self._stands_still, branches[w][1:])) for w in branches}
         idle = _slots(w for w in workers if w.open and not w.assigned and w not in waiting)
@@ -125,7 +135,8 @@ class Holdups:
             if held_up := each.readers & (waiting if each.is_relayed else still):
                 lost = _slots(held_up) * (1 + idle / _slots(waiting))
                 each.share = (lost + sum(behind.get(w, 0) for w in held_up)) / cluster.slots
-            if not each.is_relayed:
+            each.is_halting = each.is_sender and 2 * len(there & halting) > len(there)
+            if not (each.is_relayed or each.is_halting):
                 # Bytes are counted in lumps, so one count with plenty makes up for some with none.
                 each.share *= max(1 - TOLERATED * each.rate / each.usual, -TOLERATED)
         return found
@@ -164,6 +175,13 @@ class Holdups:
         if (task := next(iter(reader.assigned.values()), None)) is None:
             return False
         return self._cluster.now - reader.busy_since > task.group.seconds
+
+    def _halting(self) -> set[Worker]:
+        """The workers that have just stood still, unless that is common."""
+        lately = self._cluster.now - HALTING_SECONDS
+        self._halted = {each: at for each, at in self._halted.items() if at > lately}
+        machines = len({each.host for each in self._halted})
+        return set(self._halted) if 3 * machines <= len(self._cluster.hosts) else set()
 
     def _most_are_sending(self) -> bool:
         """Or else every link between workers may be shut, and only one machine have been asked."""

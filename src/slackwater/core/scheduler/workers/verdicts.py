@@ -36,7 +36,7 @@ LEAST_STRAINED, SLOWEST = 2, 100.0  # counts in a row, and times as slow, that p
 
 SICK = "its machine is sick"
 SLOW, RELAYED = "bytes move far too slowly to or from it", "most machines can't reach it directly"
-LOST, CRAWLING = "it keeps losing its workers", "its tasks keep falling far behind"
+LOST, CRAWLING = "it keeps losing its workers", "it crawls"
 NO_ROUTE = "its tasks can't reach a server that other machines can"
 DISK = "its disk holds up a shuffle"
 
@@ -50,7 +50,7 @@ class _Account:
     lost_for: str = LOST  # the latest of those
     overdue: float = 0.0
     partners: set[str] = field(default_factory=set)  # in those waits
-    is_relayed: bool = False  # in the latest of them
+    awaited_for: str = SLOW  # in the latest of them
     rate: float = inf  # bytes a second that it has lately sent, while it was waited for
     awaited_at: float = -inf
     strained: int = 0  # counts in a row in which that was far too few
@@ -160,8 +160,10 @@ class Verdicts:
             account.waits /= 1 if is_spared else 2 ** (seconds / WAITS_HALVE)
         else:
             account.waits = max(account.waits + worst.share * seconds, 0.0)
-            account.is_relayed = worst.is_relayed
-        if worst and (worst.is_relayed or worst.rate * TOLERATED < worst.usual):
+            account.awaited_for = (
+                RELAYED if worst.is_relayed else CRAWLING if worst.is_halting else SLOW
+            )
+        if worst and (worst.share > 0 or worst.rate * TOLERATED < worst.usual):
             account.partners |= worst.partners
         elif account.waits < self._price * ON_PROBATION / 4:
             account.partners.clear()
@@ -187,7 +189,7 @@ class Verdicts:
         sound = sum(each is None or not self._is_suspended(each) for each in partners)
         is_disk = has_sick_disk(self._cluster, host)  # which needs no such proof
         if account.waits >= price and sound >= LEAST_PARTNERS and not is_disk:
-            return RELAYED if account.is_relayed else SLOW
+            return account.awaited_for
         if account.overdue >= price:
             return CRAWLING
         if account.losses >= price:  # what befalls every machine is the fault of none
