@@ -1,6 +1,9 @@
 """A machine that slows down once it holds its part of the night."""
 
+from collections import Counter
 from functools import partial
+
+from scenarios.stage import Stage, on
 
 from benchmarks.placement import PACE
 from simulator import Faults, World, fleet_lake, shapes
@@ -34,3 +37,27 @@ def test_a_machine_gives_large_parts_though_each_of_its_workers_has_few(monkeypa
     levelled = fleet_lake.run_night(machines=3)
     monkeypatch.setattr(Levelling, "tick", lambda _: None)
     assert levelled.scored < 0.98 * fleet_lake.run_night(machines=3).scored
+
+
+def test_one_early_machine_is_sent_no_more_than_its_link_carries():
+    stage, scores = Stage(0, link_rate=2e6), []
+    for index in range(7):
+        stage.add_worker(f"w{index}", f"m{index}", 2 * GIB, slots=4)
+    stage.run_for(1)
+    stage.cluster.network_rate = 2e6  # as earlier copies would have shown
+
+    def program(client):
+        counts = 70, 90, 90, 90, 140, 140, 140
+        homes = [f"w{index}" for index, count in enumerate(counts) for _ in range(count)]
+        parts = [client.task("read", size=8 * MIB, options=on(each)) for each in homes]
+        client.submit(parts, parts)
+        yield from client.wait(parts)
+        scores.extend(client.task("score", [each], seconds=0.4) for each in parts)
+        yield from shapes.finish(client, scores)
+
+    stage.add_client(program)
+    assert stage.run_until(lambda: scores, 60)
+    stage.run_for(6.0)  # so no worker is idle yet
+    tasks = [each for each in stage.cluster.tasks.values() if each.worker and each.deps]
+    awaited = Counter(each.worker for each in tasks if each.deps[0].key not in each.worker.held)
+    assert 0 < max(awaited.values()) <= 2

@@ -122,3 +122,10 @@ def test_spare_runs_that_hang_are_stopped_and_hold_up_nothing():
         each.seconds = 1_000.0
     assert night.stage.run_until(lambda: night.client.completed, 100)
     assert night.stage.run_until(lambda: not any(w.strays for w in cluster.workers.values()), 5)
+
+
+def test_a_table_for_lost_parts_is_made_before_the_backlogs_have_ended():
+    night = Night(slowdown=0)
+    night.stage.run_for(2)
+    night.stage.cause.crash("w0")
+    assert night.stage.run_until(lambda: night.table.finishes == 2, 8)

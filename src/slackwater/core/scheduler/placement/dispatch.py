@@ -245,6 +245,9 @@ class Placement:
                 worker = self._teams.member_for(task)
             elif worker is None and task.sent_to in self._gone and not task.made:
                 worker = None if hot_inputs(task) else backlogs.take_youngest_idle()
+            elif worker is None and task.made and task.result.hot:
+                # In a lane it would wait for a backlog's end, and then its many users for it.
+                worker = backlogs.soonest(task, [*islice(backlogs.idle, 1), *backlogs.sample()])
             elif worker and backlogs.idle and self._by_memory and worker.load > FILLING:
                 worker = locality.emptier(cluster, task, worker, backlogs)
         is_urgent = options is not None and options.urgent

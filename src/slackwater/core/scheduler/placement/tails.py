@@ -54,9 +54,7 @@ class Maker(Protocol):
 class _Machine:
     host: str
     workers: list[Worker] = field(default_factory=list)  # that have tasks waiting
-    length: int = (
-        0  # of their backlogs and windows, as if the tasks that are being helped had moved
-    )
+    length: int = 0  # of their backlogs and windows, as if the helped tasks had moved
     slots: int = 0
     seconds: float = 0.0  # that one task takes there, summed over the slots
 
@@ -111,7 +109,7 @@ class Tails:
         if not self.groups:
             self._helpers = {}
         rest = REST_SECONDS_A_WORKER * len(cluster.workers)
-        self._rests_until = cluster.now + (rest / 2 if self.groups else rest)
+        self._rests_until = cluster.now + (rest / 2 if self._parts else rest) + cluster.round_trip
 
     def keeps(self, task: Task) -> bool:
         """Whether it is not to be moved over a link, as its input will be made again sooner."""
@@ -161,12 +159,11 @@ class Tails:
     def _late(self, maker: Maker, machines: list[_Machine], ends: list[float]) -> list[_Machine]:
         """Those that can be helped now. Has the hot inputs made that this will take."""
         now, rate, late = self._cluster.now, self._cluster.network_rate, list[_Machine]()
-        earlier, self._suspects = self._suspects, {}
+        earlier, self._suspects, has_tried = self._suspects, {}, False
         usual, earliest = median_low(ends), next(iter(self._backlogs.idle), machines[0].workers[0])
         for machine in takewhile(lambda it: it.end > usual, machines[: -MOST_LATE - 1 : -1]):
-            task, part = next(
-                self._far_end(machine, 4 * SAMPLE if self._parts else 1), (None, None)
-            )
+            task = self._last_task(machine)
+            part = None if task is None else _only_large_input(task)
             if task is None or part is None or not machine.is_busy_with(task.group):
                 continue
             if (delay := maker.delay(part)) is None:
@@ -188,7 +185,8 @@ class Tails:
                 continue
             if maker.is_proven(part.group):
                 late.append(machine)
-            else:
+            elif not (has_tried or self._parts):
+                has_tried = True
                 self._try_one(maker, task, part)
         return late
 
@@ -204,9 +202,18 @@ class Tails:
         since, then = self._suspects[machine.host] = earlier.get(machine.host, (now, length))
         return now - since >= STEADY_SECONDS and (then - length) * most < length * (now - since)
 
-    def _far_end(self, machine: _Machine, most: int = 4 * SAMPLE) -> Iterator[tuple[Task, Result]]:
+    def _last_task(self, machine: _Machine) -> Task | None:
+        """One that stands for those that it would run last."""
+        for worker in machine.workers:
+            queues = self._backlogs[worker].queues.values()
+            some = [task for each in queues for task in each.last(1)] or _unbegun(worker, 1)
+            if some and some[-1] not in self._helped:
+                return some[-1]
+        return next((task for task, _ in self._far_end(machine)), None) if self._parts else None
+
+    def _far_end(self, machine: _Machine) -> Iterator[tuple[Task, Result]]:
         """The tasks that it would run last and nobody helps yet, each with its one large input."""
-        backlogs = self._backlogs
+        backlogs, most = self._backlogs, 4 * SAMPLE
         rows = [
             [task for queue in backlogs[worker].queues.values() for task in queue.last(most)]
             + _unbegun(worker, most)[::-1]

@@ -92,19 +92,22 @@ class SpareRuns:
     def prepare(self, result: Result, worker: Worker) -> bool:
         """For one that has a `delay`. Returns whether its inputs are ready. If they have to be
         made, that is on this worker, since in a lane they would wait for every backlog."""
-        cluster, absent = self._cluster, [dep for dep in result.task.deps if not dep.ready]
-        for dep in (each for each in absent if each.task.state == IDLE):
-            reason = f"{result.group.report.name} is to be made again for a late machine"
-            cluster.note("recompute", dep, None, reason)
-            for task in self._lineage(dep) or ():
-                if task.state == IDLE:
-                    cluster.steered.setdefault(task.key, [worker.name])
+        cluster, inputs = self._cluster, result.task.deps
+        for dep in inputs:
+            makers = self._lineage(dep) if dep.hot or not dep.ready else None
+            if dep in self._held or not (makers or dep.kept):
+                continue
+            for task in makers or ():
                 self._optional[task] = dep
-            if dep not in self._held:
-                self._held[dep] = result.group
-                self._lifecycle.hold(dep)
+                if task.state == IDLE and not dep.ready:
+                    cluster.steered.setdefault(task.key, [worker.name])
+            if makers and dep.task.state == IDLE:
+                reason = f"{result.group.report.name} is to be made again for a late machine"
+                cluster.note("recompute", dep, None, reason)
+            self._held[dep] = result.group
+            self._lifecycle.hold(dep)
             self._lifecycle.activate(dep)
-        return not absent
+        return all(dep.ready for dep in inputs)
 
     def is_proven(self, group: Group) -> bool:
         """Until one spare run has given the same bytes, a group has no other."""
