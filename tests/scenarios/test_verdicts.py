@@ -11,6 +11,8 @@ from simulator.workloads import persist
 from slackwater.config.limits import MIB
 from slackwater.core.scheduler.workers import verdicts
 from slackwater.core.state.speeds import MOST_LAPSE_SECONDS
+from slackwater.protocol.clients import Options
+from slackwater.protocol.workers import Unanswered
 
 PARTS = 64
 
@@ -146,6 +148,27 @@ def test_a_machine_comes_back_on_probation(recovers):
     else:
         assert until_suspended(stage) - began < 10
         assert not stage.run_until(lambda: not sick.suspended(stage), verdicts.SHUN_SECONDS + 5)
+
+
+@pytest.mark.parametrize("rounds", [1, 2])
+def test_a_machine_is_blamed_for_a_server_only_once_another_has_reached_it(rounds):
+    def program(client):
+        for _ in range(rounds):
+            near = [Options(workers=[name], allow_other_workers=True) for name in ("w0", "w1")]
+            client.submit(
+                reads := [client.task("read", [], 16, 2.0, options=e) for e in near], reads
+            )
+            yield from client.sleep(0.5)
+            for name, task in zip(("w0", "w1"), reads, strict=True):
+                stage.workers[name].socket.send([Unanswered([task.key], [])])
+            yield from client.wait(reads)
+            assert {each.runs for each in reads} == {2}
+            yield from client.sleep(1.5)
+
+    stage = fleet(4, 2)
+    client = stage.add_client(program)
+    assert stage.run_until(lambda: client.completed, 20.0)
+    assert sick.suspended(stage) == ({"m0"} if rounds > 1 else set())
 
 
 def test_machines_that_are_all_lost_again_and_again_are_kept():

@@ -18,6 +18,7 @@ from slackwater.system.writes import SIGNS
 
 LOOK_SECONDS = 1.0  # at least, between looks at the kernel's table
 REST_TIMES = 200  # as long as the last one took, since the table has every socket of the machine
+PAUSE_SECONDS = 20.0  # between a library's tries, past which a wait is a new one
 RESENDING_SECONDS = 2.0  # at least, that it takes to send a packet as often as this finds:
 # twice again to connect (state 2), or four times on an open connection (state 1).
 _UNANSWERED = re.compile(
@@ -36,23 +37,25 @@ class Dialling:
     def __init__(self, send: Callable[[Unanswered], None], proc: Path = Path("/proc")) -> None:
         self._send = send
         self._proc = proc
-        self._waited: dict[int, float] = {}  # by key
-        self._looked = self._rests_until = 0.0
+        self._spells: dict[int, tuple[float, float]] = {}  # by key: since when, and last seen when
+        self._rests_until = 0.0
 
     def look(self, running: list[Watched]) -> None:
-        """A task is reported once it has waited for half its time, if starting it again would
-        repeat nothing."""
+        """A task is reported once it has waited for a quarter of its time, if starting it again
+        would repeat nothing."""
         now = time.monotonic()
         due = [e for e in running if now - e.started > RESENDING_SECONDS and _only_port(e.page)]
         if not due or now < self._rests_until:
             return
-        ports, seconds, self._looked = self._unanswered(), now - self._looked, now
+        ports = self._unanswered()
         self._rests_until = now + max(LOOK_SECONDS, REST_TIMES * (time.monotonic() - now))
         waiting = [e for e in due if ports and _only_port(e.page) in map(ports.get, self._files(e))]
-        waited = self._waited = {e.key: self._waited[e.key] for e in due if e.key in self._waited}
+        spells = self._spells = {
+            k: e for k, e in self._spells.items() if now < e[1] + PAUSE_SECONDS
+        }
         for key, *_ in waiting:
-            waited[key] = waited[key] + seconds if key in waited else RESENDING_SECONDS
-        stuck = [each for each in waiting if 2 * waited[each.key] > now - each.started]
+            spells[key] = spells.get(key, (now - RESENDING_SECONDS,))[0], now
+        stuck = [e for e in waiting if 4 * (now - spells[e.key][0]) > now - e.started]
         keys = [each.key for each in stuck if not (each.page.effects or each.page.changed.size)]
         storing = [each.key for each in stuck if _has_changed_only_objects(each.page)]
         if keys or storing:

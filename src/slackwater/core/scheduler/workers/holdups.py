@@ -16,7 +16,7 @@ from statistics import median_high
 from slackwater.core.scheduler.tasks.rescue import has_sick_disk
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Worker
-from slackwater.protocol.workers import Awaited, Halted
+from slackwater.protocol.workers import Awaited, Halted, Health
 
 STANDING_OUT = 1.5  # times as many waits as the other end is part of, for one end to be blamed
 TOLERATED = 5.0  # times as slow as most machines, and only the time beyond that is charged
@@ -50,20 +50,6 @@ class Holdup:
         return {each.host for each in (self.readers if self.is_sender else self.holders)}
 
 
-class _Counters:
-    """By how much one of the workers' counters has grown on each machine since the last count."""
-
-    def __init__(self) -> None:
-        self._before: dict[Worker, float] = {}
-
-    def rates(self, counts: dict[Worker, float], seconds: float) -> defaultdict[str, float]:
-        before, self._before = self._before, counts
-        rates = defaultdict[str, float](float)
-        for worker, count in counts.items():
-            rates[worker.host] += (count - before.get(worker, count)) / seconds
-        return rates
-
-
 class Holdups:
     """All that it needs comes from the healthy end of each link, or from the scheduler's record."""
 
@@ -72,7 +58,7 @@ class Holdups:
         self._late: _Waits = defaultdict(set)
         self._relayed: _Waits = defaultdict(set)
         self._fetching: dict[Worker, int] = {}  # each one's oldest fetch, at the last count
-        self._sent, self._reading = _Counters(), _Counters()
+        self._healths: dict[Worker, Health] = {}  # likewise
         self._capacities: dict[str, float] = {}  # bytes a second for each worker, by machine
         self._prompt: dict[Worker, float] = {}  # see Awaited.rate
         self._detours: dict[tuple[str, str], float] = {}  # when one machine last relayed another
@@ -102,9 +88,10 @@ class Holdups:
     def count(self, seconds: float, suspended: set[str]) -> list[Holdup]:
         """For the time since the last count."""
         cluster, workers = self._cluster, self._cluster.workers.values()
-        sent = self._sent.rates({each: each.health.sent for each in workers}, seconds)
-        reading = self._reading.rates({each: each.health.reading for each in workers}, seconds)
-        self._sent_at = {h: cluster.now if n else self._sent_at.get(h, 0) for h, n in sent.items()}
+        sent, reading = self._rates(seconds)
+        self._sent_at = {
+            h: cluster.now if sent[h] else self._sent_at.get(h, 0) for h in cluster.hosts
+        }
         branches = self._long_fetches()
         for first in branches:
             self._late[first].add(branches[first][0])
@@ -115,31 +102,44 @@ class Holdups:
         slow = _blame(late, False, slow_disks | suspended)
         self._learn_capacities(sent, late, slow, seconds)
         halting = self._halting()
-        prompt, self._prompt, were_still, self._still = self._prompt, {}, self._still, set()
+        prompt, self._prompt = sorted(self._prompt.values()), {}
+        were_still, self._still = self._still, set()
         found = slow + (_blame(relayed, True, suspended) if self._most_are_sending() else [])
         if not (found := [each for each in found if each.host in cluster.hosts]):
             return []
         still = {each for each in late if each in were_still or self._stands_still(each)}
         waiting = still | {each for each in relayed if each.assigned}
         behind = {w: _slots(filter(self._stands_still, branches[w][1:])) for w in branches}
-        idle = _slots(w for w in workers if w.open and not w.assigned and w not in waiting)
+        idle = _slots(w for w in workers if not w.assigned and w.open and w not in waiting)
+        spread = 1 + idle / max(_slots(waiting), 1)  # over those that stand still
         usual = median_high(self._capacities.values())
+        one = prompt[len(prompt) * 3 // 4] if prompt else 0.0  # of one worker, in this very work
         for each in found:
             size, there = cluster.hosts[each.host], each.holders if each.is_sender else each.readers
             each.usual = usual * sqrt(size * len(there))  # its workers share a link, but no core
-            if others := sorted(rate for w, rate in prompt.items() if w.host != each.host):
-                one = others[len(others) * 3 // 4]  # what one worker manages in this very work
+            if one:
                 each.usual = min(max(each.usual, one), one * len(there))
             each.rate = sent[each.host] if each.is_sender else sum(sent[h] for h in each.partners)
             each.is_reading = each.is_sender and reading[each.host] >= ALWAYS_READING * size
             if held_up := each.readers & (waiting if each.is_relayed else still):
-                lost = _slots(held_up) * (1 + idle / _slots(waiting))
+                lost = _slots(held_up) * spread
                 each.share = (lost + sum(behind.get(w, 0) for w in held_up)) / cluster.slots
             each.is_halting = each.is_sender and 2 * len(there & halting) > len(there)
             if not (each.is_relayed or each.is_halting):
                 # Bytes are counted in lumps, so one count with plenty makes up for some with none.
                 each.share *= max(1 - TOLERATED * each.rate / each.usual, -TOLERATED)
         return found
+
+    def _rates(self, seconds: float) -> tuple[defaultdict[str, float], defaultdict[str, float]]:
+        """By machine: the bytes that it has sent, and the time that readers waited for its disk."""
+        before, self._healths = self._healths, {w: w.health for w in self._cluster.workers.values()}
+        sent, reading = defaultdict[str, float](float), defaultdict[str, float](float)
+        for worker, health in self._healths.items():
+            if (former := before.get(worker, health)).sent != health.sent:
+                sent[worker.host] += (health.sent - former.sent) / seconds
+            if former.reading != health.reading:
+                reading[worker.host] += (health.reading - former.reading) / seconds
+        return sent, reading
 
     def _count_as_relayed(self, late: _Waits, relayed: _Waits) -> None:
         """A wait for a machine that has just been read through the scheduler is one for that."""
@@ -213,21 +213,29 @@ def _blame(waits: _Waits, is_relayed: bool, known: Container[str]) -> list[Holdu
     """Each wait is put down to the end that is part of far more of them, or else to both ends of
     a link that is the only one waited for. Later counts then show which has other partners.
     A holder that is `known` to be slow has its waits to itself."""
-    pairs = {(reader, each.host) for reader, holders in waits.items() for each in holders}
-    counts = Counter(host for reader, far in pairs for host in (reader.host, far))
-    links = {frozenset((reader.host, far)) for reader, far in pairs}
-    partners = Counter(host for link in links for host in link)
+    links = Counter(
+        (r.host, far) for r, holders in waits.items() for far in {h.host for h in holders}
+    )
+    counts, partners = Counter[str](), defaultdict[str, set[str]](set)
+    for (near, far), count in links.items():
+        counts[near] += count
+        counts[far] += count
+        partners[near].add(far)
+        partners[far].add(near)
     found: dict[tuple[str, bool], Holdup] = {}
-    for reader, holders in waits.items():
+    blamed = defaultdict[tuple[str, str], list[Holdup]](list)
+    for near, far in links:
+        is_alone = len(partners[near]) == len(partners[far]) == 1
+        for host, other in [(far, near)] if far in known else [(far, near), (near, far)]:
+            if is_alone or far in known or counts[host] > STANDING_OUT * counts[other]:
+                if (each := found.get(key := (host, host == far))) is None:
+                    each = found[key] = Holdup(*key, is_relayed, is_alone=is_alone)
+                blamed[near, far].append(each)
+    for reader, holders in waits.items() if blamed else ():
         for holder in holders:
-            near, far = reader.host, holder.host
-            for host, other in [(far, near)] if far in known else [(far, near), (near, far)]:
-                is_alone = partners[host] == partners[other] == 1
-                if is_alone or far in known or counts[host] > STANDING_OUT * counts[other]:
-                    if (each := found.get(key := (host, host == far))) is None:
-                        each = found[key] = Holdup(*key, is_relayed, is_alone=is_alone)
-                    each.readers.add(reader)
-                    each.holders.add(holder)
+            for each in blamed.get((reader.host, holder.host), ()):
+                each.readers.add(reader)
+                each.holders.add(holder)
     return list(found.values())
 
 

@@ -26,6 +26,7 @@ LEAST_PROVEN = 4  # tasks that failed on a worker and then succeeded elsewhere
 LEAST_UNTRIED = 64  # or that were not tried again: more than a run of neighbours with bad input
 REMEMBERED_SECONDS = 600.0  # after a worker's latest failure
 MOST_REROUTES = 3  # of a task that can't reach its store, which may be down for all
+RAISING_SECONDS = 1.0  # from its last try until that is heard of
 MOST_STOPS = 2  # of one that is still trying to
 MOST_FAILING = 0.4  # of the other machines; if tasks fail on more, the fault is the tasks'
 UNANSWERED = "its connection got no answer on that machine"
@@ -65,6 +66,7 @@ class Misfits:
         self._verdicts: dict[tuple[Worker, str], tuple[int, float]] = {}  # how many, and until when
         self._losses: dict[str, tuple[float, float]] = {}  # a machine's first and latest, of tasks
         self._cut_off: dict[Task, set[str]] = {}  # the machines where it could not reach its store
+        self._doubted: dict[str, tuple[float, int]] = {}  # since when, and which run
         self._unanswered_at: dict[str, float] = {}  # by machine
         self._turn = 0
 
@@ -80,7 +82,7 @@ class Misfits:
 
     def reroutes(self, task: Task, worker: Worker, failure: Failure) -> bool:
         """It could not reach its store. Whether it is to be tried on a machine that still may."""
-        (tried := self._cut_off.setdefault(task, set())).add(worker.host)
+        tried = self._note_cut_off(task, worker)
         if task.is_once or task.in_gang or len(tried) > MOST_REROUTES:
             return False
         others = (each for each in candidates(self._cluster, task) if each.host not in tried)
@@ -97,9 +99,9 @@ class Misfits:
         self._unanswered_at[worker.host] = cluster.now
         are_few = len(self._unanswered_at) <= max(self._machines.most_sick, 1)
         for task in filter(None, map(worker.task, news.keys + news.storing)):
-            tried = self._cut_off.setdefault(task, set())
-            may_stop = worker.host not in tried and (task.is_writer or task.key in news.keys)
-            tried.add(worker.host)
+            is_new = worker.host not in self._cut_off.get(task, ())
+            may_stop = is_new and (task.is_writer or task.key in news.keys)
+            tried = self._note_cut_off(task, worker)
             if not (may_stop and are_few and len(tried) <= MOST_STOPS) or task.reserves:
                 continue
             if not self.reroutes(task, worker, Failure(Cause.RAISED, UNANSWERED)):
@@ -109,15 +111,29 @@ class Misfits:
             else:
                 cluster.tell(worker, Leave([worker.runs[task.key].number], UNANSWERED))
 
-    def _charge_cut_off(self) -> None:
-        """A machine is to blame for a task that then succeeds on one that had no such trouble."""
+    def _note_cut_off(self, task: Task, worker: Worker) -> set[str]:
+        """A server may have been down for all, and have come back. So a machine is charged only
+        for a task that it began after another machine had got through."""
+        tried, now = self._cut_off.setdefault(task, set()), self._cluster.now
+        since, last_run = self._doubted.get(worker.host, (inf, 0))
+        run = worker.runs.get(task.key)  # which is gone if it has raised, just after a last try
+        is_later = run.number > last_run if run else now > since + RAISING_SECONDS
+        if worker.host not in tried and since < now and is_later:
+            self._machines.cut_off(worker.host)
+        tried.add(worker.host)
+        return tried
+
+    def _doubt_cut_off(self) -> None:
+        """The machines whose tasks have succeeded on one that had no such trouble."""
+        cluster, lately = self._cluster, self._cluster.now - SHUN_SECONDS
+        self._doubted = {host: each for host, each in self._doubted.items() if each[0] > lately}
         ended = [task for task in self._cut_off if not task.active]
         hosts = {w.process: w.host for w in self._cluster.workers.values()} if ended else {}
         for task in ended:
             tried = self._cut_off.pop(task)
             if task.made and not task.failure and hosts.get(task.sent_to or 0) not in tried:
                 for host in tried:
-                    self._machines.cut_off(host)
+                    self._doubted.setdefault(host, (cluster.now, cluster.last_run))
 
     def lost(self, worker: Worker, tasks: list[Task]) -> None:
         """Their worker has gone. If its machine has lost tasks before, they start again on others.
@@ -154,7 +170,7 @@ class Misfits:
 
     def tick(self) -> None:
         survey_rooms(self._cluster)
-        self._charge_cut_off()
+        self._doubt_cut_off()
         for task, tries in list(self._tries.items()):
             # A task that is forgotten keeps its marks, so even a brief result counts.
             if task.made and not (task.active or task.failure):

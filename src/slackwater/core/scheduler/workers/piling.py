@@ -12,6 +12,7 @@ from slackwater.core.state.records import Group, Worker
 
 BEHIND = 0.5  # of their own shares, so that a machine which is twice as fast is never held
 STILL_SECONDS, STILL_TIMES = 0.2, 4  # and times a task's usual time, with none finished
+REST_SECONDS_A_WORKER = 1e-3  # after a look at what each one keeps
 SAMPLED = 16  # workers, which stand for all
 
 
@@ -25,11 +26,15 @@ class Piling:
         self._membership = membership
         self._since: dict[Group, float] = {}  # when a worker first got ahead
         self._ahead: set[Worker] = set()
+        self._rests_until = cluster.now
 
     def tick(self) -> None:
         cluster, workers = self._cluster, self._cluster.workers.values()
+        if cluster.now < self._rests_until:
+            return
         self._since = {group: at for group, at in self._since.items() if group.active}
         group = self._held_up_group()
+        self._rests_until = cluster.now + bool(group) * REST_SECONDS_A_WORKER * len(workers)
         ahead = [each for each in workers if self._has(each, 1, group)] if group else []
         if ahead or self._ahead:
             self._ahead = set(ahead)

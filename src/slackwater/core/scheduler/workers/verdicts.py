@@ -20,7 +20,7 @@ from slackwater.core.state.records import Worker
 from slackwater.core.state.speeds import MOST_NAMED, ONE_SICK_IN
 from slackwater.protocol.workers import Awaited
 
-COUNT_SECONDS = 1.0
+COUNT_SECONDS, COUNT_SECONDS_A_WORKER = 1.0, 1e-3  # whichever is longer
 PRICE = 2.0  # times `worker_timeout` on every slot: the longest that it takes to notice a loss
 ON_PROBATION = 0.25  # of that price, and for one whose own fetches are so many times as slow
 SICK_LINK = 16.0
@@ -120,7 +120,8 @@ class Verdicts:
     def tick(self) -> None:
         cluster = self._cluster
         self._piling.tick()
-        if (seconds := cluster.now - self._counted_at) < COUNT_SECONDS:
+        interval = max(COUNT_SECONDS, COUNT_SECONDS_A_WORKER * len(cluster.workers))
+        if (seconds := cluster.now - self._counted_at) < interval:
             return
         self._counted_at = cluster.now
         holdups = defaultdict[str, list[Holdup]](list)
@@ -129,7 +130,7 @@ class Verdicts:
         for each in self.holdups.count(seconds, suspended):
             if not (each.is_alone and owed.get(min(each.partners), 0) > owed.get(each.host, 0) + 1):
                 holdups[each.host].append(each)
-        seconds = min(seconds, 2 * COUNT_SECONDS)  # the rest was the scheduler's own stall
+        seconds = min(seconds, 2 * interval)  # the rest was the scheduler's own stall
         for worker in cluster.workers.values():
             if worker.overdue:
                 slots = worker.slots * cluster.hosts[worker.host]
