@@ -50,7 +50,7 @@ compare endpoints, since there a false match would refuse a copy between two sto
 ## A killed run's request
 
 The end of a process is not the end of its requests: the kernel goes on sending. So s3fs's sockets
-have `SO_LINGER` of 0, and [the gate gives it to a task's others](bugs/killed-runs-request-through-arrow.md)
+have `SO_LINGER` of 0, and [the gate gives it to a task's other HTTP clients](bugs/killed-runs-request-through-arrow.md)
 while it runs. That takes five system calls for each that a task sends on. What SeaweedFS 4.18 makes of a `PUT` that ends early, in five tries each:
 
 | The connection ends | With only headers sent | With some of the body |

@@ -7,7 +7,8 @@ Status: fixed
   closed in order and not reset, so its kernel goes on sending.
 - **Cause:** [As for s3fs](killed-runs-request-arrives-late.md). Arrow makes its sockets in C++,
   where no option reaches them. GCS's and Azure's clients were not changed either.
-- **Fix:** The gate gives any connection of a task's process a linger of 0 at its first send, and
+- **Fix:** The gate gives a connection of Arrow's or of an HTTP client's a linger of 0 at a task's
+  first send ([no others](finished-task-loses-what-it-sent.md)), and
   takes that back as it is closed or the task ends. So only a death drops what is unsent, whoever
   causes it. `pidfd_getfd` would have missed deaths by a lease, or with the worker. A task's
   programs are left as they are, since one may end without closing.

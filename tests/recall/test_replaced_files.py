@@ -32,12 +32,18 @@ REPLACING = {
     "renamed": RENAME.format("'rows'") + "; out.read_text()",
     "hdf5": "file = __import__('h5py').File(out, 'w'); file['a'] = [1]; file.close()",
 }
+COPY = (
+    "file, new = os.open(out, os.O_RDWR), os.open(FOLDER, os.O_RDWR | os.O_TMPFILE); {}; "
+    "os.close(file); out.write_bytes(os.pread(new, 99, 0) + b'row'); os.close(new)"
+)
 UPDATING = {
     "renamed": RENAME.format("out.read_text() + 'row'"),
     "at an offset": "file = os.open(out, os.O_RDWR); old = os.pread(file, 99, 0); os.close(file); "
     "out.write_bytes(old + b'row')",
     "mapped": "file = open(out, 'r+'); old = __import__('mmap').mmap(file.fileno(), 0)[:]; "
     "file.close(); out.write_bytes(old + b'row')",
+    "sent": COPY.format("os.sendfile(new, file, 0, 99)"),
+    "copied": COPY.format("os.copy_file_range(file, new, 99, 0)"),
 }
 WRITES = """
 out = FOLDER / "out"

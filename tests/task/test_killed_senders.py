@@ -1,8 +1,10 @@
 """A run that is killed sends nothing more, and any other loses nothing that it has sent."""
 
+import asyncio
 import os
 import signal
 import socket
+import struct
 import threading
 
 import pytest
@@ -48,10 +50,22 @@ def test_a_killed_runs_connection_is_reset(worker, write):
         rest_of(accepted[0])
 
 
+def plainly(port):
+    return socket.create_connection(("127.0.0.1", port))
+
+
+def for_http(port):
+    from http.client import HTTPConnection
+
+    (connection := HTTPConnection("127.0.0.1", port)).connect()
+    return connection.sock
+
+
+@pytest.mark.parametrize("opened", [plainly, for_http])
 @pytest.mark.parametrize("closes", [True, False])
-def test_what_a_finished_run_has_sent_arrives(worker, closes):
+def test_what_a_finished_run_has_sent_arrives(worker, opened, closes):
     def send():
-        link = socket.create_connection(("127.0.0.1", port))
+        link = opened(port)
         link.setblocking(False)
         sent = link.send(bytes(1 << 24))  # more than its peer takes unread
         link.close() if closes else link.detach()
@@ -62,3 +76,39 @@ def test_what_a_finished_run_has_sent_arrives(worker, closes):
         sent, pid = worker.run(send)
         os.kill(pid, signal.SIGKILL)
         assert len(rest_of(server.accept()[0])) == sent
+
+
+def through_uvloop(port):
+    async def send():
+        _, writer = await asyncio.open_connection("127.0.0.1", port)
+        writer.write(b"rows")
+        writer.close()
+        await writer.wait_closed()
+
+    __import__("uvloop").run(send())
+
+
+def then_closerange(port):
+    os.write(link := plainly(port).detach(), b"rows")
+    os.closerange(link, link + 1)
+
+
+@pytest.mark.parametrize("send", [through_uvloop, then_closerange])
+def test_a_connection_that_is_closed_unseen_ends_in_order(worker, send):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        port = server.getsockname()[1]
+        worker.run(lambda: send(port))
+        assert rest_of(server.accept()[0]) == b"rows"
+
+
+def test_a_task_may_reset_its_own_connection(worker):
+    def give_up():
+        with plainly(port) as link:
+            link.send(b"half")
+            link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        port = server.getsockname()[1]
+        worker.run(give_up)
+        with pytest.raises(ConnectionResetError):
+            rest_of(server.accept()[0])

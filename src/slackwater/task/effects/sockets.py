@@ -19,10 +19,8 @@ from slackwater.system.imports import after_import
 
 _PLUMBING = "socket", "ssl", "asyncio", "selectors", "uvloop"
 # Their requests are seen from above, go to the cluster, or are lines of a log.
-_READ = (
-    *("http", "urllib3", "aiohttp", "aiohappyeyeballs", "httpcore", "psycopg2"),
-    *("slackwater", "logging"),
-)
+_HTTP = "http", "urllib3", "aiohttp", "aiohappyeyeballs", "httpcore"
+_READ = *_HTTP, "psycopg2", "slackwater", "logging"
 _is_for_httpx = ContextVar("is_for_httpx", default=False)  # which connects in tasks of anyio's
 
 
@@ -86,6 +84,10 @@ def _install(note: Callable[[int], object], module: Any) -> None:
                 packages = callers(sys._getframe().f_back)
                 if not (_is_read(packages) or (is_local and "multiprocessing" in packages[:2])):
                     note(link.fileno())
+                try:
+                    return reach(link, *args)
+                finally:
+                    writes.gate().slackwater_may_abort(link.fileno(), _may_be_reset(packages))
             return reach(link, *args)
 
         return note_and_reach
@@ -96,5 +98,15 @@ def _install(note: Callable[[int], object], module: Any) -> None:
 
 def _is_read(packages: list[str]) -> bool:
     """SQLAlchemy shows the statements of any driver below it."""
-    opener = next((each for each in packages if each not in _PLUMBING), "")
-    return opener in _READ or "sqlalchemy" in packages or _is_for_httpx.get()
+    return _opener(packages) in _READ or "sqlalchemy" in packages or _is_for_httpx.get()
+
+
+def _may_be_reset(packages: list[str]) -> bool:
+    """If its run is killed: see the gate's aborts.c. The gate does not see uvloop close one."""
+    loop = (events := sys.modules.get("asyncio.events")) and events._get_running_loop()
+    is_uvloops = type(loop).__module__ == "uvloop"
+    return (_opener(packages) in _HTTP or _is_for_httpx.get()) and not is_uvloops
+
+
+def _opener(packages: list[str]) -> str:
+    return next((each for each in packages if each not in _PLUMBING), "")

@@ -205,7 +205,7 @@ EXPORT size_t fwrite(const void *data, size_t each, size_t count, FILE *stream) 
 }
 
 EXPORT ssize_t sendfile(int file, int source, off_t *at, size_t size) {
-    fence(file, WRITE, -1);
+    note_reading(source), fence(file, WRITE, -1);
     return TRANSFER(size > WRITE_PIECE && is_in_memory(file) ? WRITE_PIECE : WHOLE, 1, NEXT(sendfile)(file, source, at, part));
 }
 EXPORT int posix_fallocate(int file, off_t at, off_t size) {
