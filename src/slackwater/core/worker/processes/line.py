@@ -262,7 +262,9 @@ class Line:
         """Gives up the base or the template."""
         if process is self.template:
             self._tree.end(process)
-            self.template = self._fork(self.base) if self.base else None
+            # If neither has come up, the base is to be its fork, and each would await the other.
+            can_fork = self.base is not None and (self.base.was_up or process.was_up)
+            self.template = self._fork(self.base) if can_fork else None
         else:
             if isinstance(self._step, Context):
                 self._blame(process)
