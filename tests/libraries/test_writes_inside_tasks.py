@@ -1,5 +1,7 @@
 """A write that a task begins never lands on top of its rerun's."""
 
+import asyncio
+import math
 import os
 import signal
 import subprocess
@@ -11,6 +13,7 @@ import pandas as pd
 import pytest
 
 from slackwater import Client, fire_and_forget, secede
+from slackwater.client.session import job_numbers, link
 from tests.cluster.fleet import Fleet
 from tests.deploy.processes import eventually
 
@@ -147,3 +150,41 @@ def test_a_tasks_targets_outlast_the_scheduler(tmp_path, out):
         future.release()
         assert "no longer wanted" in str(left(client, out))
         open(f"{out}.go", "w").close()
+
+
+def test_an_unwanted_task_may_not_write_after_the_same_call_made_again(default, out, monkeypatch):
+    def export(value):
+        if value == 1:
+            secede()
+            open(f"{out}.began", "w").close()
+            eventually(lambda: os.path.exists(f"{out}.go"))
+        try:
+            dd.from_pandas(pd.DataFrame({"a": [value]}), 1).to_parquet(out, overwrite=True)
+        finally:
+            open(f"{out}.ended{value}", "w").close()
+
+    monkeypatch.setattr(job_numbers, "CALLS_GAP_SECONDS", math.inf)  # so they share a job
+    future = default.submit(export, 1)
+    eventually(lambda: os.path.exists(f"{out}.began"))
+    future.release()
+    default.submit(export, 2).result()
+    open(f"{out}.go", "w").close()
+    eventually(lambda: os.path.exists(f"{out}.ended1"))
+    assert pd.read_parquet(out).a.tolist() == [2]
+
+
+def test_a_write_waits_for_no_heartbeat_of_another_client(roomy_cluster, out, monkeypatch):
+    def export(name, waits):
+        secede()
+        dd.from_pandas(pd.DataFrame({"a": [1]}), 1).to_parquet(out, name_function=lambda _: name)
+        eventually(lambda: not waits or os.path.exists(f"{out}.go"))
+
+    monkeypatch.setattr(link.Link, "_watch", lambda *_: asyncio.Event().wait())  # of new clients
+    with Client(roomy_cluster) as one, Client(roomy_cluster) as other:
+        first = one.submit(export, "one", True)
+        try:
+            eventually(lambda: os.path.exists(f"{out}/one"))
+            other.submit(export, "other", False).result(15)
+            assert not first.done()
+        finally:
+            open(f"{out}.go", "w").close()

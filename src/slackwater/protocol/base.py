@@ -131,6 +131,7 @@ class Ping(Message):
     schedulers: list[str] | None = None  # the leader's address and its standbys', once they change
     # To workers, from a scheduler with no standbys: its own address, and its state folder's number.
     direct: tuple[str, int] | None = None
+    wants_answer: bool = False  # to a client, which sends one at once
 
 
 class Rejected(Message):

@@ -411,6 +411,8 @@ class Link:
                 self.printer.show(message)
             elif isinstance(message, Ping):
                 self._schedulers.learn(message.schedulers)
+                if message.wants_answer and self._channel:
+                    self._channel.send([Ping()])
             elif isinstance(message, Tokens):
                 self.transfers.passes.tokens = message.tokens
             elif isinstance(message, Part):

@@ -21,7 +21,7 @@ from slackwater.task.worker import seceded
 
 SILENT_SECONDS, SECONDS_A_MESSAGE = 3.0, 60.0  # of a wait. Clients are heard every 2 s
 STOPPING_SECONDS = 10.0  # for which a failed write's error waits for its other writers
-PAUSE_SECONDS = 0.25  # between a task's questions
+LEAST_PAUSE_SECONDS, MOST_PAUSE_SECONDS = 0.005, 0.25  # between a task's questions
 
 log = logging.getLogger(__name__)
 
@@ -59,12 +59,13 @@ def name_as_the_tasks(targets: list[str]) -> None:
     if not (targets and (task := worker.task)):
         return
     answer, due = task.name_targets(targets, 0.0), time.monotonic() + SILENT_SECONDS
+    pause = LEAST_PAUSE_SECONDS
     with seceded(bool(answer.left)):
         while answer.left:
             if time.monotonic() > due:
                 _tell_of_wait(targets, answer.left)
                 due += SECONDS_A_MESSAGE
-            time.sleep(PAUSE_SECONDS)
+            time.sleep(pause := min(2 * pause, MOST_PAUSE_SECONDS))
             answer = task.name_targets(targets, answer.since)
     if answer.refusal:
         raise RuntimeError(answer.refusal)

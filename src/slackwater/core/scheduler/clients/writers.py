@@ -18,7 +18,7 @@ from slackwater.core.scheduler.engine import Engine
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import first_intent
 from slackwater.core.state.records import RUNNING, Attempt, Job, Result, Session, Task, Worker
-from slackwater.protocol.base import session_of
+from slackwater.protocol.base import Ping, session_of
 from slackwater.protocol.intents import Intent, IntentRecorded
 from slackwater.protocol.questions import WritersEnded
 from slackwater.protocol.tasks import path_digest
@@ -26,6 +26,8 @@ from slackwater.protocol.tasks import path_digest
 MOST_NAMED = 4  # in an answer
 MOST_REMEMBERED = 4096  # of the writes that have run inside tasks
 LOOK_SECONDS_A_RECORD = 1e-5  # between looks at the jobs and runs: about 50 times what one costs
+
+_CALL = Ping(wants_answer=True)
 
 Runs = dict[int, tuple[Worker, Attempt]]  # by key
 
@@ -35,6 +37,7 @@ class _Write(NamedTuple):
     job: Job
     task: int  # that began it, if any did
     targets: Sequence[str]
+    supplants: frozenset[int] = frozenset()  # the running tasks that were unwanted by then
 
 
 class _Asker(NamedTuple):
@@ -79,7 +82,9 @@ class Writers:
             for mark in _marks(intent.targets, "is", "is inside"):
                 self._engine.intents.note(intent.key, mark, 0)
             self._naming = {*(self._naming or ()), intent.key}
-            self._inside.append(_Write(cluster.now, task.group.job, task.key, intent.targets))
+            unwanted = frozenset(_unwanted_runs(self._engine, True) if task.needed else ())
+            write = _Write(cluster.now, task.group.job, task.key, intent.targets, unwanted)
+            self._inside.append(write)
         return IntentRecorded(intent, left=left, since=since)
 
     def _first_left(self, asker: _Asker) -> list[str]:
@@ -154,19 +159,22 @@ class Writers:
                 continue
             for write in self._writes(asker.targets, client.heard_at):
                 if client.number not in _lineage(cluster, write.job.session.number):
+                    _call(cluster, client, asker)
                     yield f"its client, which has been away since job {write.job.id} wrote there"
 
     def _check_turn(self, asker: _Asker, line: list[int], runs: list[Attempt]) -> None:
         """An unwanted task begins no job that writes, as a rerun can't wait for one that has no
-        target yet. A `once` task may, and any may write by itself, until another job has."""
+        target yet. A `once` task may, and any may write by itself, until another job has. A
+        call that is made again may share this one's job, and counts as another."""
         if not (runs := [run for run in runs if not (run.task and run.task.needed)]):
             return
         tasks = [*filter(None, (runs[0].task, *map(self._cluster.tasks.get, line)))]
         if not (asker.is_inside or any(task.is_once for task in tasks)):
             raise OrderFailed("this task is no longer wanted, so it may not begin a write")
         since = min(run.since or (run.task.group.job.started if run.task else 0.0) for run in runs)
-        for _, job, task, _ in self._writes(asker.targets, since):
-            if task not in line and all(job is not each.group.job for each in tasks):
+        for _, job, task, _, supplants in self._writes(asker.targets, since):
+            is_anothers = all(job is not each.group.job for each in tasks)
+            if task not in line and (is_anothers or not supplants.isdisjoint(line)):
                 raise OrderFailed(
                     f"this task is no longer wanted, and job {job.id} has written there"
                 )
@@ -194,7 +202,16 @@ def _is_heard(client: Session, asker: _Asker) -> bool:
 def _unheard(cluster: Cluster, job: Job, asker: _Asker) -> bool:
     """Whether its client has not been heard, or one in whose task that runs."""
     above = filter(None, map(cluster.sessions.get, _lineage(cluster, job.session.parent)))
-    return not all(e.number in asker.own or _is_heard(e, asker) for e in (job.session, *above))
+    others = (each for each in (job.session, *above) if each.number not in asker.own)
+    for client in (unheard := [each for each in others if not _is_heard(each, asker)]):
+        _call(cluster, client, asker)
+    return bool(unheard)
+
+
+def _call(cluster: Cluster, client: Session, asker: _Asker) -> None:
+    """At the first look, so that no write waits for a client's next heartbeat."""
+    if cluster.now == asker.since and not (client.outbox and client.outbox[-1] is _CALL):
+        cluster.reply(client, _CALL)
 
 
 def _are_needed(cluster: Cluster, keys: Iterable[int]) -> bool:
