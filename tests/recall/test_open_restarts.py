@@ -59,3 +59,33 @@ def test_set_up_that_clears_through_a_program_is_refused_in_time(succeeds, tmp_p
         "lose()",
     )
     assert (tmp_path / "rows").read_text() == "head row "
+
+
+EMPTIES = """(FOLDER / 'total').write_text('')
+client.submit((FOLDER / 'total').write_text, '1').result()"""
+
+
+@bug("update-through-a-backup-is-repeated")
+def test_a_task_that_adds_to_a_file_by_way_of_its_backup(succeeds, tmp_path):  # noqa: F811
+    (tmp_path / "rows").write_text("head ")
+    succeeds(
+        EMPTIES,
+        "def add(rows=FOLDER / 'rows'):",
+        "    rows.write_text(rows.replace(FOLDER / 'backup').read_text() + 'row ')",
+        "client.submit(add).result()",
+        "lose()",
+    )
+    assert (tmp_path / "rows").read_text() == "head row "
+
+
+@bug("harmless-restarts-are-refused")
+def test_a_draft_with_a_random_name_that_another_task_renames(succeeds):  # noqa: F811
+    assert succeeds(
+        EMPTIES,
+        "def draft():",
+        "    (path := FOLDER / __import__('uuid').uuid4().hex).write_text('rows')",
+        "    return path",
+        "path = client.submit(draft).result()",
+        "client.submit(path.replace, FOLDER / 'whole').result()",
+        "lose()",
+    )

@@ -226,3 +226,23 @@ def test_what_it_clears_before_it_makes_a_client_is_seen(shared_fleet, tmp_path)
         words = f"--address={shared_fleet.address}", "--restarts=1", "--follow"
         assert shared_fleet.command("submit", *words, str(script)).returncode == 125
     assert commands == [b"clear", b"fill"]
+
+
+def test_set_up_that_begins_a_log_afresh_resumes(night, tmp_path):  # noqa: F811
+    night(
+        """
+        def set_up():
+            import logging
+            logging.getLogger(str(FOLDER)).addHandler(logging.FileHandler(FOLDER / "log", "w"))
+
+        def work():
+            __import__("logging").getLogger(str(FOLDER)).error("line")
+            append(FOLDER / "rows", "row")
+
+        client.run(set_up)
+        client.submit(work).result()
+        lose()
+        """
+    )
+    assert (tmp_path / "rows").read_text() == "row "
+    assert (tmp_path / "log").read_text() == "line\n"

@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import os
 from functools import wraps
 from typing import Any
 
 from slackwater.system import writes
 from slackwater.system.imports import after_import
+from slackwater.task.plugins import claims
 
 
 def install() -> None:
@@ -18,7 +20,8 @@ def _append_instead(module: Any) -> None:
     open_file = module.FileHandler._open
 
     def _open(handler: Any) -> Any:
-        if writes.must_spare(handler.baseFilename):
+        path = handler.baseFilename
+        if writes.must_spare(path) or claims.must_keep(os.fsencode(path)):
             handler.mode = handler.mode.replace("w", "a")
         return open_file(handler)
 

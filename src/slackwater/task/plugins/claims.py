@@ -55,6 +55,12 @@ class _Teardown:
 
 _running: list[_Teardown] = []
 _kept: tuple[object, bytes] = None, b""  # the set-up that was loaded last, with what it must keep
+_keeping: set[bytes] = set()  # the digests, while that runs
+
+
+def must_keep(name: bytes) -> bool:
+    names = (name, os.path.realpath(name), name + b"/") if _keeping else ()
+    return not _keeping.isdisjoint(map(path_digest, names)) and os.path.lexists(name)
 
 
 def with_kept(set_up: T, digests: bytes) -> T:
@@ -74,11 +80,11 @@ def keeping(set_up: object) -> Iterator[None]:
         return
     from slackwater.protocol.scripts import CannotResume
 
-    digests, refused = set(digests_in(packed)), list[bytes]()
+    refused = list[bytes]()
+    _keeping.update(digests_in(packed))
 
     def is_kept(name: bytes) -> bool:
-        names = name, os.path.realpath(name), name + b"/"
-        if is_so := not digests.isdisjoint(map(path_digest, names)) and os.path.lexists(name):
+        if is_so := must_keep(name):
             refused.append(name)
         return is_so
 
@@ -87,6 +93,7 @@ def keeping(set_up: object) -> Iterator[None]:
         yield
     finally:
         _gate.slackwater_keep_through(None)
+        _keeping.clear()
         if refused:
             raise CannotResume(_CLEARS.format(refused[0].decode(errors="replace")))
 
