@@ -36,7 +36,16 @@ All 64 at once would have 2,000 readers of the same holders queue 7 s of handsha
 Turns are counted in bytes: six requests of a MiB, or 22 of the group-by's 275 KB.
 
 That group-by was taken to move few bytes. It does not: each file's totals have 198,000 rows, or 2.4 MB. A machine receives 0.45 GB of them,
-which takes its link 2 s. The handshakes cost each worker 0.5 s of its own core. Opening links ahead could save no more than that, and was not built.
+which takes its link 2 s.
+
+## Links are opened ahead
+
+We reckoned that its handshakes cost a worker 0.5 s, too little to move. On 2,000 workers the outputs then took 9.7 s, and hardly any began to run in the first 3.
+Workers used 1.4 s of CPU each meanwhile, and were mostly idle after 2.5 s. Our reading is that every output waited for the slowest of its 64 holders, since
+some machines had lost half their cores to their hosts. The rest was round trips to a saturated scheduler. The eight tasks after them waited 0.75 s each, where they had waited 3 to 14.
+
+So a worker that is given a regrouping is now told whom it will probably read from, and opens those links one at a time. Its place in the layout says which team that is.
+A wrong forecast, as after workers have joined or left, costs up to 128 handshakes for nothing. A link is kept for 60 s in place of 30. This has not been timed on the fleet.
 
 ## Fewer regroupings for a wide group-by
 

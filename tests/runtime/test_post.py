@@ -134,3 +134,18 @@ def test_an_allowance_serves_in_turn_and_loses_nothing_to_cancellations():
         assert served == [3, 10]
 
     asyncio.run(main())
+
+
+def test_links_are_opened_ahead_once_and_past_a_partner_that_has_gone():
+    async def main(node, *holders):
+        node.routes.address = "tcp://another.machine:1"
+        parts = Threads(1), None, TOKEN, None, node.routes
+        gathering = shuffle.Gathering(64 * MIB, 1, None, None, None, *parts)
+        for _ in range(2):
+            gathering.open_ahead(["tcp://127.0.0.1:1", *(each.address for each in holders)])
+            await gathering._running.wait()
+        assert [len(each.channels) for each in holders] == [1] * len(holders)
+        assert all(gathering._pool.has(each.address) for each in holders)
+        gathering._pool.close()
+
+    run(main, 5)

@@ -3,15 +3,34 @@
 from dask.task_spec import Task as Node
 from dask.task_spec import TaskRef
 
-from simulator.fleet_join import BATCH_TASKS, JoinWorld, add_exchange, specs_of
+from simulator.fleet_join import BATCH_TASKS, JoinWorker, JoinWorld, add_exchange, specs_of
 from simulator.work import Habits, Task
 from simulator.world import default_policies
 from slackwater.config.limits import GIB
 from slackwater.exchange.declaring import declare
 from slackwater.protocol.base import COUNTER_BITS
 from slackwater.protocol.clients import Options
+from slackwater.protocol.exchanges import Directory, Partners
 
 WORKERS, MACHINES, PARTS, PART_BYTES, LINK_RATE = 72, 9, 1152, 20_000_000, 240e6
+
+
+class Watched(JoinWorker):
+    partners, foreseen = frozenset(), 0
+
+    def receive(self, messages):
+        for message in messages:
+            if isinstance(message, Partners):
+                self.partners = frozenset(message.addresses)
+            elif isinstance(message, Directory):
+                holders = {address for address, _ in message.after([])}
+                is_last_hop = len({each.rpartition(":")[0] for each in holders}) == MACHINES
+                self.foreseen += is_last_hop and holders <= self.partners
+        super().receive(messages)
+
+
+class World(JoinWorld):
+    worker_class = Watched
 
 
 def graph_of():
@@ -31,7 +50,7 @@ def joins(name):
 
 def night():
     """Returns its world once it has ended. The first machine receives slowly."""
-    world = JoinWorld(1, default_policies)
+    world = World(1, default_policies)
     for index in range(WORKERS):
         world.add_worker(f"w{index:02}", f"m{index % MACHINES}", memory_limit=2 * GIB, slots=1)
     for host in world.hosts.values():
@@ -64,8 +83,9 @@ def night():
     return world
 
 
-def test_a_byte_crosses_once_for_each_shuffle_and_a_slow_reader_is_relieved():
+def test_bytes_cross_once_on_foreseen_links_and_a_slow_reader_is_relieved():
     world = night()
     assert sum(each.inward.carried for each in world.hosts.values()) < 2.2 * PARTS * PART_BYTES
     makers = [int(each.worker[1:]) for each in world.work.tasks.values() if each.group == "kept"]
     assert sum(each % MACHINES == 0 for each in makers) < 0.8 * PARTS / MACHINES
+    assert all(each.foreseen >= 2 for each in world.workers.values())  # once for each shuffle

@@ -69,6 +69,12 @@ class Assemble(Message):
     section: int
 
 
+class Partners(Message):
+    """Workers that this one is likely to gather from soon, so that it can open its links ahead."""
+
+    addresses: list[str]
+
+
 class Stalled(Message):
     """These tasks wait for blocks that are NOWHERE, and let others go first meanwhile."""
 

@@ -12,6 +12,7 @@ from slackwater.protocol.exchanges import (
     Assemble,
     Directory,
     MeasureSections,
+    Partners,
     SectionSizes,
     Stalled,
 )
@@ -280,4 +281,6 @@ OfHoldings = Inventory | Bequest | Inherited | Deposited | Unserved | Intent
 OfItself = Register | Health | Heeded | Fenced | Farewell
 ToItself = WorkerWelcome | Rejected | Stop | Jury | Fence | UseStore | Deposit | IntentRecorded
 FromWorker = OfHoldings | OfItself | FromWatchers | FromStore | FromTasks | Post
-ToWorker = ToItself | OfFolder | Ping | Probe | ToStore | ToTasks | Expected | Proxy | Post
+ToWorker = (
+    ToItself | OfFolder | Ping | Probe | ToStore | ToTasks | Expected | Proxy | Post | Partners
+)

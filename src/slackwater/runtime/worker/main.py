@@ -33,6 +33,7 @@ from slackwater.net.schedulers import NoScheduler, Schedulers, giving_up_after
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import Ping, Rejected
 from slackwater.protocol.environments import NAME
+from slackwater.protocol.exchanges import Partners
 from slackwater.protocol.intents import Intent, IntentRecorded
 from slackwater.protocol.observing import Probe, Probed
 from slackwater.protocol.plugins import LastWords, PluginState
@@ -389,6 +390,8 @@ class Worker:
                 self._intents.answered(message)
             elif isinstance(message, GetByPost):
                 self._peers.serve_by_post(message, self._post)
+            elif isinstance(message, Partners):
+                self._gathering.open_ahead(message.addresses)
             elif isinstance(message, Posted):
                 self._routes.post.answered(message)
             self._machine.handle(message, now)

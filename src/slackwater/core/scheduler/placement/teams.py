@@ -8,6 +8,7 @@ from itertools import chain, islice
 from math import inf
 
 from slackwater.core.scheduler.placement.backlogs import Backlogs
+from slackwater.core.scheduler.placement.partners import Introductions
 from slackwater.core.scheduler.placement.queues import priority
 from slackwater.core.scheduler.placement.shares import Share
 from slackwater.core.scheduler.placement.tuning import (
@@ -117,6 +118,7 @@ class Teams:
         self._cluster = cluster
         self._backlogs = backlogs
         self._layout: Layout | None = None
+        self._introductions = Introductions(cluster)
         self._is_current = False  # its workers have been checked since the last `reset`
         self._staying: list[Worker] = []
         self._worked = 0.0  # when teams were last seen at work
@@ -150,7 +152,10 @@ class Teams:
                 blocks = task.deps[0].task.deps if task.deps else ()
                 holders = (each.holders or () for each in blocks[:: len(blocks) // SAMPLE + 1])
                 site = self._sites[key] = layout.site_of_most(chain.from_iterable(holders))
-            return self._least_loaded(task, site, *options.team) if site else None
+            member = self._least_loaded(task, site, *options.team) if site else None
+            if member:
+                self._introductions.make(member, layout, teams=options.team[1])
+            return member
         if (first := self._takers.get(key)) not in layout.sites:
             if taker is not None:
                 self._takers[key] = taker

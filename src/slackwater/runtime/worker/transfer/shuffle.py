@@ -39,12 +39,13 @@ LARGE_REQUEST = MIB  # a smaller one takes only its share of a turn
 SILENT_SECONDS = 1.5  # a live holder speaks each second
 LEAST_POSTED_HOLDERS = 2 * blocks.MOST_PEERS  # with fewer, the links serve for later outputs too
 CAP_A_LINK = 4 * MIB // 3  # an encrypted link takes about 50 KiB at each end
-LINK_SECONDS = 30.0  # for which an unused link is kept: a holder's turn may come that seldom
+LINK_SECONDS = 60.0  # for which an unused link is kept: a holder's turn may come that seldom
 BUSY_SECONDS = 15.0  # more for a handshake, since giving up adds to a busy holder's work
 REQUEST_BLOCKS = 1_024  # so that a request stays within its limit
 LEAST_REQUEST = MIB  # on average, for a holder's blocks to be asked for in several
 BUFFERS_A_LINK = 4  # a reader that freezes keeps one for each link, and must leave others theirs
 RETRY_SECONDS = 0.2
+AHEAD_SECONDS = 2.0  # for a link that nothing needs yet
 
 
 @dataclass(slots=True, eq=False)
@@ -145,6 +146,9 @@ class Gathering:
         self._ended = ended
         self._pool = Pool(token, count_links(cap), LINK_SECONDS, BUSY_SECONDS)
         self._ramp = Ramp()
+        self._partners: list[str] = []  # whose links are yet to be opened ahead
+        self._most_ahead = count_links(cap) // 2
+        self._is_opening = False
         self._reading: set[Channel] = set()
         self._places = asyncio.Semaphore(max(count_at_once(cap), REQUESTS_A_SLOT * slots))
         self._turns = Allowance(REQUESTS_A_SLOT * slots * LARGE_REQUEST)
@@ -161,6 +165,23 @@ class Gathering:
         progress.holders = order.holders
         self._under_way.add(progress)
         self._running.start(self._gather(progress, order.section))
+
+    def open_ahead(self, addresses: list[str]) -> None:
+        """One at a time, beside other work. A link that is kept already is kept for longer."""
+        far = list(filter(self._routes.is_far, addresses))
+        self._partners = random.sample(far, min(len(far), self._most_ahead))
+        if not self._is_opening:
+            self._is_opening = True
+            self._running.start(self._open_ahead())
+
+    async def _open_ahead(self) -> None:
+        while self._partners:
+            address = self._partners.pop()
+            if address not in self._links and not self._routes.detours.has(address):
+                with contextlib.suppress(OSError):
+                    async with asyncio.timeout(AHEAD_SECONDS), self._pool.channel(address):
+                        pass
+        self._is_opening = False
 
     def redirect(self, order: Redirect) -> None:
         """Calls off only the requests for blocks that are now to be read elsewhere."""
