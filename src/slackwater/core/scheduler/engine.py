@@ -71,6 +71,8 @@ from slackwater.protocol.truces import Farewell, Fenced, Heeded
 # Between the parts of a cycle that look at each worker: the surveys, and the policies while a job
 # runs and while none does. See journal/routine-reports.md.
 SURVEY_SECONDS_A_WORKER, POLICY_SECONDS_A_WORKER, REST_SECONDS_A_WORKER = 3.5e-4, 2.25e-4, 5e-4
+# While work waits for the scheduler so long, both rest for longer, and so does all that can wait.
+PRESSING_LAG, PRESSED_SECONDS_A_WORKER = 0.1, 8.5e-4
 WEAKENED_AT_ONCE = 50_000
 SAMPLED_RATES = 128  # workers whose measured network rate stands for the cluster's
 
@@ -87,7 +89,7 @@ class Engine:
     ) -> None:
         self.cluster = cluster
         self.copies_settled = False  # an order may have been waiting for this; the owner resets it
-        self._rested = self._placed = self._next_survey = 0.0
+        self._rested = self._placed = self._surveyed = 0.0
         self._saturated = False  # workers were left waiting for their turn to be given work
         self.quota = Quota(cluster)
         self.transfers = transfers = Transfers(cluster)
@@ -381,9 +383,10 @@ class Engine:
         before = self.membership.listening
         self.membership.tick(elapsed)
         self.leases.tick()
-        rest = SURVEY_SECONDS_A_WORKER * len(cluster.workers)
-        if surveys := cluster.now >= self._next_survey:
-            self._next_survey = cluster.now + rest
+        spared = PRESSED_SECONDS_A_WORKER * len(cluster.workers) * (cluster.lag > PRESSING_LAG)
+        rest = max(SURVEY_SECONDS_A_WORKER * len(cluster.workers), spared)
+        if surveys := cluster.now >= self._surveyed + rest:
+            self._surveyed = cluster.now
             self.accounts.survey()
         self.accounts.cycle()
         self.printing.cycle()
@@ -395,11 +398,13 @@ class Engine:
         self.lifecycle.tick()
         self.second_runs.offspring.tick()
         self.second_runs.restored.tick()
-        self.second_runs.cycle()
+        if surveys or not spared:
+            self.second_runs.cycle()
         self.failures.tick(self.membership.listening - before)
         for task in self.reservations.tick():
             self.states.wait_again(task)
-        self.verdicts.tick()
+        if surveys or not spared:
+            self.verdicts.tick()
         self.reachability.tick()
         self.exchanges.tick()
         self.generations.tick()
@@ -417,7 +422,7 @@ class Engine:
         remake_awaited(cluster, self.lifecycle)
         is_at_rest = not (self.accounts.any_running or self.manager.has_news)
         each = REST_SECONDS_A_WORKER if is_at_rest else POLICY_SECONDS_A_WORKER
-        if cluster.now < self._rested + max(each * len(cluster.workers), cluster.linger):
+        if cluster.now < self._rested + max(each * len(cluster.workers), cluster.linger, spared):
             return
         self._rested = cluster.now
         sample = islice(cluster.workers.values(), SAMPLED_RATES)

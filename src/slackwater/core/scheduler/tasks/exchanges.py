@@ -36,6 +36,7 @@ SKEWED = 3  # times the median output
 FILLED = 0.4  # of all capacity, below which no exchange is blamed for a full cluster
 MARGIN = 1.5  # times all capacity, that an exchange's blocks must point to for it to fail at once
 REST_SECONDS_A_BLOCK = 2e-5  # between two reviews of an exchange, each of which looks at them all
+SEARCH_SECONDS_A_WORKER = 2.5e-3  # between searches for one that is too large
 MEASURED_AT_ONCE = 4_000  # results, each of which takes about 8 µs to finish
 QUEUEING_SECONDS = 0.1  # for which reports wait, past which no more are measured until those are
 BLOCKS_A_TASK = 4  # that a review looks at in the time of a chore's one task
@@ -81,6 +82,7 @@ class Exchanges:
         self._unasked: deque[_Open] = deque()
         self._awaited = 0  # results whose sizes were lately asked for, and have yet to come
         self._was_answered = False  # in this cycle
+        self._next_search = 0.0
 
     def fetch_blocks(self, task: Task) -> bool:
         """Asks workers for those that can be had only from the state folder or the store.
@@ -216,7 +218,9 @@ class Exchanges:
         if self._away and not self._failures.absences.may_bring_room:
             lately = self._cluster.now - self._cluster.settings.full_timeout
             self._away = {name: each for name, each in self._away.items() if each[0] > lately}
-        if self._cluster.stored > FILLED * self._cluster.capacity > 0:
+        cluster = self._cluster
+        if cluster.stored > FILLED * cluster.capacity > 0 and cluster.now >= self._next_search:
+            self._next_search = cluster.now + SEARCH_SECONDS_A_WORKER * len(cluster.workers)
             self._fail_any_too_large()
 
     def _fail_any_too_large(self) -> None:
