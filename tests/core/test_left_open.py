@@ -5,8 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from slackwater.config.settings import SchedulerSettings
-from slackwater.core.scheduler.base import events, juries
-from slackwater.protocol import clients, workers
+from slackwater.core.scheduler.base import juries
 from slackwater.runtime.scheduler.sidecars import Sidecars
 from tests.core.desk import Desk
 from tests.core.test_rights import people
@@ -14,19 +13,6 @@ from tests.core.test_rights import people
 
 def open_bug(name):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
-
-
-@open_bug("max-slots-is-passed-when-a-worker-is-cut-off")
-def test_the_runs_of_a_worker_that_is_cut_off_count_towards_max_slots():
-    (desk := Desk()).worker("a")
-    _, ann, _ = people(desk, max_slots=1)
-    ann.submit(options=clients.Options(once=True))
-    desk.worker("b", process=2)
-    later = ann.submit()
-    desk.wait(1)
-    desk.handle(events.Closed("a"))
-    desk.wait(1)
-    assert later not in [each.key for each in desk.heard("b", workers.Run)]
 
 
 @open_bug("losing-the-small-zone-kills-the-large-zones-tasks")

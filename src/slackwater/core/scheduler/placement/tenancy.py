@@ -34,9 +34,14 @@ class Tenancy:
         self.holders: dict[Worker, list[Party]] = {}  # one for each slot that is held
 
     def forget(self, workers: list[Worker]) -> None:
+        """The runs of a lost one may go on until its lease ends, so they count towards a most."""
         for worker in workers:
-            self._replace(worker, [])
-            del self.holders[worker]
+            strays = () if worker.alive else worker.strays.values()
+            users = (self._shares.of(e.task).user for e in strays if e.task and e.takes_slot)
+            going_on = [each.own for each in users if each.own.most < inf]
+            self._replace(worker, going_on[: worker.all_slots])
+            if not going_on:
+                self.holders.pop(worker, None)
 
     def vacate(self, backlog: Backlog) -> list[Party]:
         """A slot is free there. Returns who held its slots before."""
