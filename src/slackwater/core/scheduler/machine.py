@@ -23,7 +23,7 @@ from slackwater.core.scheduler.links import Links
 from slackwater.core.scheduler.naming.coordination import Coordination
 from slackwater.core.scheduler.naming.fencing import is_beside
 from slackwater.core.scheduler.naming.names import Names
-from slackwater.core.scheduler.placement.windows import size_windows
+from slackwater.core.scheduler.placement.windows import size_windows, time_round_trip
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact
 from slackwater.core.state.history import encode
@@ -298,7 +298,9 @@ class SchedulerMachine:
         cluster = self.cluster
         cluster.longest_cycle = max(cluster.longest_cycle, event.last_took)
         cluster.longest_stall = max(cluster.longest_stall, event.late)
-        waited = max(event.late, self.engine.placement.longest_wait(cluster.now))
+        for_turn = self.engine.placement.longest_wait(cluster.now)
+        waited = max(event.late, for_turn)
+        time_round_trip(cluster, event.late + for_turn)
         cluster.lag = 0.8 * cluster.lag + 0.2 * min(waited, 1)
         cluster.unread = max(event.late, cluster.unread - TICK_SECONDS)
         size_windows(cluster, event.busy)

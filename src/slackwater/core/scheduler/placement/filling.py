@@ -17,7 +17,7 @@ from slackwater.core.scheduler.placement.shares import Share, Shares, usage
 from slackwater.core.scheduler.placement.stealing import Stealing
 from slackwater.core.scheduler.placement.teams import has_team
 from slackwater.core.scheduler.placement.tuning import SAMPLE, STUCK_TIMES, TRIFLING
-from slackwater.core.scheduler.placement.windows import is_full_by_shares, window_of
+from slackwater.core.scheduler.placement.windows import is_full_by_shares, window_of, would_run_dry
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Task, Worker
 
@@ -189,7 +189,9 @@ class Filling:
             if len(worker.assigned) >= most:
                 is_untimed = whole_window and is_alone and not group.size
                 if not is_untimed or is_full_by_shares(worker, cluster):
-                    return False
+                    is_late = cluster.round_trip and whole_window and is_alone
+                    if not (is_late and would_run_dry(task, worker, cluster)):
+                        return False
             if type(queue) is Grouped and queue.is_reordering:
                 is_paced = False  # what it would wait for has been set aside
                 if queue.would_change_early:

@@ -13,6 +13,11 @@ from slackwater.core.scheduler.placement import tuning
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Task, Worker
 
+# Seconds that a large cluster's windows cover, and what is left of the longest after each tick.
+LEAST_ROUND_TRIP, MOST_ROUND_TRIP, ROUND_TRIP_FADING, MANY_WORKERS = 0.2, 3.0, 0.99, 50
+DEEPEST = 12  # tasks for each slot, in a window that is made longer for that
+EARLY_ROOM = 1 / 32  # of a worker's room, for the absent inputs of each such task
+
 
 def size_windows(cluster: Cluster, busy: float = 0.0) -> None:
     """Due on each tick. `busy` is the share of the time since the last that went on tasks."""
@@ -21,6 +26,27 @@ def size_windows(cluster: Cluster, busy: float = 0.0) -> None:
     cluster.linger = min(max(linger, 0.0), longest) if longest >= tuning.LEAST_LINGER else 0.0
     lateness = min(tuning.LAGS_COVERED * cluster.lag, tuning.MOST_LAG_SECONDS)
     cluster.window_seconds = tuning.WINDOW_SECONDS + lateness + cluster.linger
+
+
+def time_round_trip(cluster: Cluster, seconds: float) -> None:
+    """Due on each tick, with how long a report has waited to be read, and then to be answered."""
+    longest = min(max(seconds, ROUND_TRIP_FADING * cluster.round_trip), MOST_ROUND_TRIP)
+    is_notable = longest >= LEAST_ROUND_TRIP and len(cluster.workers) >= MANY_WORKERS
+    cluster.round_trip = longest if is_notable else 0.0
+
+
+def would_run_dry(task: Task, worker: Worker, cluster: Cluster) -> bool:
+    """Whether a window that is full by count should take this task too, as it would be empty before
+    a late scheduler fills it again. Short tasks count for little, and so do those that wait for
+    copies. Nothing large is copied early for this."""
+    sent, slots = worker.assigned.values(), worker.slots
+    if len(sent) >= DEEPEST * slots or task.is_once or not task.group.report.runs:
+        return False
+    absent = (each.size for each in task.deps if each.key not in worker.held)
+    if task.degree > tuning.SAMPLE or sum(absent) > EARLY_ROOM * worker.health.room:
+        return False
+    seconds = sum([each.group.seconds for each in sent]) / slots
+    return seconds < cluster.round_trip + cluster.linger + max(each.group.seconds for each in sent)
 
 
 def window_of(task: Task, worker: Worker, cluster: Cluster, is_alone: bool) -> int:
