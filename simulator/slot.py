@@ -17,6 +17,7 @@ from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.libraries import Import
 from slackwater.protocol.live import Loaded
 from slackwater.protocol.memory import Allow, Holding, NeedMemory, Recount, Stage, ToGate
+from slackwater.protocol.tasks import addition
 
 if TYPE_CHECKING:
     from simulator.worker import Worker
@@ -238,6 +239,7 @@ class Slot:
         result = link.Result(task.size, checksum, seconds, data, tainted, had_effect=is_marked)
         result.left_files = is_marked and task.deed is not None and task.deed.leaves_files
         result.sent = is_marked and task.deed is not None and task.deed.sends
+        result.wrote = addition() * habits.commands
         return result
 
     def _read(self) -> Steps:

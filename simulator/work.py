@@ -30,6 +30,7 @@ class Habits(Struct, frozen=True, gc=False):
     unstable: bool = False  # every run gives a different result
     constant: bool = False  # it returns the same whatever its inputs, as most writers do
     marked: bool = False  # it is seen to have an effect, though it has no deed
+    commands: bool = False  # it sends on a socket that no hook reads, which marks no task
     raises: int = 0  # in this many of its first runs
     crashes: int = 0  # likewise
     sections: int = 1  # that its result is divided into, as a block of an exchange

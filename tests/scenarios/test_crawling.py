@@ -46,6 +46,7 @@ def test_so_do_those_that_only_prefer_it():
 
 STAYING = {
     "it has had an effect": {"habits": Habits(marked=True)},
+    "it has sent a command": {"habits": Habits(commands=True)},
     "it may run only once": {"options": Options(once=True)},
     "it is tied there": {"options": Options(workers=["m0"]), "turns": 5},
     "there was one pause": {"turns": 1},

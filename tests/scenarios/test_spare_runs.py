@@ -66,6 +66,7 @@ def test_nothing_runs_twice_on_even_machines():
 
 EFFECTS = {
     "seen": {"habits": Habits(marked=True)},
+    "commanded": {"habits": Habits(commands=True)},
     "declared": {"options": Options(writes=True)},
     "once": {"options": Options(once=True)},
 }

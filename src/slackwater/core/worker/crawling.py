@@ -8,7 +8,7 @@ from __future__ import annotations
 from dataclasses import dataclass
 
 from slackwater.core.worker.endings import may_run_again
-from slackwater.core.worker.events import Hindered
+from slackwater.core.worker.events import Commanded, Hindered
 from slackwater.core.worker.processes.process import Process
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.slots import Slots
@@ -33,7 +33,7 @@ class _Spell:
 class Crawling:
     """A task leaves once a spell has cost it as much time as it would take to get as far again. So
     it ends at most about twice as late as it could have, whenever the machine recovers. One pause
-    is no spell, however long, and a task that has had a side effect stays."""
+    is no spell, however long, and a task that may have had a side effect stays."""
 
     def __init__(self, store: Store, slots: Slots, tasks: Tasks) -> None:
         self._store = store
@@ -41,6 +41,7 @@ class Crawling:
         self._tasks = tasks
         self._spells: dict[Task, _Spell] = {}
         self._crawls = False  # by the latest measurement
+        self._commanders: set[Task] = set()  # that are running
         self._orders: list[Leave] = []
 
     def hindered(self, news: Hindered) -> None:
@@ -64,6 +65,11 @@ class Crawling:
         self._store.outbox.append(Report(keys, total if had_crawled else 0.0, times))
         self._give_back(leaving, "its machine crawls")
 
+    def commanded(self, news: Commanded) -> None:
+        """It is said on every tick, before anything is decided."""
+        if (task := self._slots.at(news.slot).task) and not task.run.may_start_again:
+            self._commanders.add(task)
+
     def may_leave(self, answer: MayLeave) -> None:
         for task, spell in self._spells.items():
             spell.may_leave = task.run.key in answer.keys
@@ -78,6 +84,7 @@ class Crawling:
             self._tasks.board.clear()
             named = (e for e in self._slots.all if e.task and e.task.run.number in order.runs)
             self._give_back(list(named), order.reason)
+        self._commanders.clear()
 
     def _loss(self, slot: Process, news: Hindered) -> float:
         """0 unless its task has lost most of its time."""
@@ -90,7 +97,7 @@ class Crawling:
     def _give_back(self, slots: list[Process], reason: str) -> None:
         text = f"RuntimeWarning: a task was stopped and will start again, because {reason}"
         for slot in slots:
-            if (task := slot.task) and _is_harmless(slot, task):
+            if (task := slot.task) and task not in self._commanders and _is_harmless(slot, task):
                 self._tasks.printing.say(Output(task.run.key, "warning", text))
                 self._tasks.endings.end(task)
 

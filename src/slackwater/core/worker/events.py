@@ -194,6 +194,12 @@ class Hindered(Struct, gc=False):
     starved: dict[int, float]  # by key
 
 
+class Commanded(Struct, gc=False):
+    """A process's task has sent something that no hook reads, so it may have changed a server."""
+
+    slot: int
+
+
 class StuckOnDisk(Struct, gc=False):
     """A task process's own read or write of the spill file has hung."""
 
@@ -217,6 +223,7 @@ Event = (
     | SlotSaid
     | SlotDied
     | Acted
+    | Commanded
     | Hindered
     | StuckOnDisk
     | Ended

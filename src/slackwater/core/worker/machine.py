@@ -120,6 +120,7 @@ class WorkerMachine:
             ChildActed: tasks.endings.child_acted,
             Leave: crawling.must_leave,
             MayLeave: crawling.may_leave,
+            events.Commanded: crawling.commanded,
             events.Hindered: crawling.hindered,
             Jury: leasing.appointed,
             Fence: lambda fence: store.outbox.append(leasing.fence(fence)),

@@ -10,9 +10,12 @@ from slackwater.core.worker.crawling import WINDOW_SECONDS
 from slackwater.core.worker.events import Hindered
 from slackwater.runtime.worker.sightings import Running
 from slackwater.system.cores import thread_times
+from slackwater.system.gate_page import Page
+from slackwater.system.writes import ADDED
 
 TIMER_SECONDS, LATE_SECONDS = 0.05, 0.25
 LEAST_CORE = 0.25  # a task that gets more may be waiting only for its own threads
+_SENT = ADDED.encode()
 
 
 class Hindrances:
@@ -59,6 +62,12 @@ class Hindrances:
     def _note_lateness(self) -> None:
         """Less the time for which the worker itself was busy."""
         self._stood += max(time.monotonic() - self._due - (time.process_time() - self._used), 0.0)
+
+
+def may_have_commanded(page: Page) -> bool:
+    """Whether a task has sent on a socket that no hook reads, or has changed too much to tell."""
+    changed = page.changed
+    return changed.size > len(changed.text) or (changed.size > 0 and _SENT in changed.listed())
 
 
 def _starved(

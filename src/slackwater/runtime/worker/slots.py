@@ -56,7 +56,7 @@ from slackwater.runtime.serving import Errands
 from slackwater.runtime.worker.arena import Arena
 from slackwater.runtime.worker.board import SharedBoard
 from slackwater.runtime.worker.gate import Gate
-from slackwater.runtime.worker.hindrances import Hindrances
+from slackwater.runtime.worker.hindrances import Hindrances, may_have_commanded
 from slackwater.runtime.worker.pacing import Pacing
 from slackwater.runtime.worker.processes import Command, TaskProcess, reap_orphans
 from slackwater.runtime.worker.recorder import Recorder
@@ -202,7 +202,9 @@ class SlotDriver:
         held += overhead - self._watchdog.slack - self._for_arena + machine.ledger.heap
         machine.health.peak = max(machine.health.peak, held)
         self._sightings.look(running := self._running())
-        if hindered := self._hindrances.measure(running):
+        hindered = self._hindrances.measure(running)
+        self._report_commands()
+        if hindered:
             self._report_effects()
             self._report(hindered)
         pages = {each.pid: each.gate.shared for each in self._processes.values() if each.is_up}
@@ -304,6 +306,12 @@ class SlotDriver:
             process = self._processes.get(each.index)
             if each.task and process and process.is_up:
                 self._report_effect(process)
+
+    def _report_commands(self) -> None:
+        for each in self._machine.slots.all:
+            process = self._processes.get(each.index)
+            if each.task and process and process.is_up and may_have_commanded(process.gate.shared):
+                self._report(events.Commanded(each.index))
 
     def _report_effect(self, process: TaskProcess) -> None:
         if process.gate.had_effect:

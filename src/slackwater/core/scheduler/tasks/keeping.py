@@ -29,6 +29,7 @@ from slackwater.protocol.tasks import (
     addition,
 )
 
+_COMMAND = addition()
 _ANYTHING = UNSEEN_FILES + addition()
 
 
@@ -59,9 +60,10 @@ class Keeping:
             self._cluster.built_on.add(head)  # see `Undoing.puts_off`
         if not task.batch.is_new:
             self.precedence.finished(task, done)
+        may_be_marked = writes or task.has_effect or done.had_effect or done.left_files
         if done.wrote:
             self._note_files(task, done.wrote)
-        may_be_marked = writes or task.has_effect or done.had_effect or done.left_files
+            may_be_marked |= _COMMAND in done.wrote
         is_marked = (may_be_marked or task.key in self._cluster.traces) and self._note(task, done)
         if result.kept or (options is not None and options.repeatable):
             return
@@ -252,4 +254,5 @@ class Keeping:
 
 
 def _traces_in(report: Done | Erred, had_effect: bool) -> int:
-    return Trace.EFFECT * had_effect | Trace.FILES * report.left_files | Trace.SENT * report.sent
+    seen = Trace.EFFECT * had_effect | Trace.FILES * report.left_files | Trace.SENT * report.sent
+    return seen | Trace.COMMANDED * (not had_effect and _COMMAND in report.wrote)

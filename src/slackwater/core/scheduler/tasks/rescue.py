@@ -27,6 +27,7 @@ from slackwater.core.scheduler.placement.tuning import (
 )
 from slackwater.core.scheduler.tasks.lifecycle import Lifecycle
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.facts import Trace
 from slackwater.core.state.records import RUNNING, Group, Result, Task, Worker
 from slackwater.protocol.workers import Source
 
@@ -225,7 +226,8 @@ def _may_have_had_effect(task: Task) -> bool:
 def _is_plain(cluster: Cluster, task: Task) -> bool:
     """Whether it can run anywhere, and to no other effect."""
     is_tied = task.result.literal or task.result.stays or task.reserves or tied_to(task)
-    return not (is_tied or task.key in cluster.unique or _may_have_had_effect(task))
+    is_doubtful = task.key in cluster.unique or cluster.traces.get(task.key, 0) & Trace.COMMANDED
+    return not (is_tied or is_doubtful or _may_have_had_effect(task))
 
 
 def would_repeat_effect(result: Result) -> bool:

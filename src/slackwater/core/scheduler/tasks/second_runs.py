@@ -137,10 +137,11 @@ class SecondRuns:
         """For a replay that has failed. Any task that ended before format 7 may have left files,
         but one whose result or input stays can't be replayed. It gets one plain run."""
         traces = self._cluster.traces
-        known = traces.get(task.key, 0)
+        commanded = traces.get(task.key, 0) & Trace.COMMANDED
+        known = traces.get(task.key, 0) - commanded
         is_doubt = known == Trace.UNSEEN or known & ~Trace.UNSEEN == Trace.FILES | Trace.SENT
         if is_doubt := is_doubt and not task.has_effect:
-            traces[task.key] = known & Trace.SENT
+            traces[task.key] = known & Trace.SENT | commanded
         return is_doubt
 
     def accepts(self, task: Task, done: Done) -> bool:

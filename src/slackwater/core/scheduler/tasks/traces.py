@@ -54,5 +54,6 @@ def fenced_submitter(cluster: Cluster, task: Task) -> Task | None:
 
 def sends(cluster: Cluster, task: Task) -> bool:
     """Whether a second run may repeat an effect. A mark of format 6 does not say what it is for."""
-    traces = (cluster.traces.get(task.key, 0) & ~Trace.UNSEEN) or Trace.SENT * task.has_effect
+    traces = cluster.traces.get(task.key, 0) & ~(Trace.UNSEEN | Trace.COMMANDED)
+    traces = traces or Trace.SENT * task.has_effect
     return bool(traces & Trace.SENT) and not task.is_repeatable
