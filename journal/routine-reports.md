@@ -56,6 +56,23 @@ A log of each second's turns showed two causes, which came together as the last 
 
 The median may have grown by 30 ms. That night is also shorter, so more of its small jobs meet a full scheduler. We have not told those apart.
 
+## On the fleet, with too little of a core
+
+At `11806d5e` the night on 2,000 real workers took 127 s, and the scheduler again used about 80. Its host stole 3.5 of its machine's 8 cores throughout, and
+workers starved. A `Done` cost no more than with stand-ins. But cycles took 21%, against 8 there: stand-ins fill no disks and keep no one waiting.
+
+What goes by the clock is paid first, so the night lengthens by far more than the core slows. Stopping the scheduler and its link processes for 8 ms in
+each 13 shows that with stand-ins: 55 s become 110. Each row is one pair, side by side.
+
+| Seconds of that night | Without | With | |
+|---|---|---|---|
+| While work waits for 0.1 s, surveys, policies, verdicts and spare runs rest for 0.85 ms a worker. The search for an oversized shuffle always rests for 2.5 | 114.7 | 107.1 | Built |
+| A scheduler that is behind fills up to 128 workers a turn if their windows are shallow, and not 16 | 108.5 | 114.0 | Not kept |
+| The same, with only the link processes slowed | 62.9 | 63.3 | |
+
+**We guessed wrong** that the 16 had starved the fleet. The scheduler was using all the CPU that it could get. The first row's cost is that a pressed
+scheduler of 2,000 workers looks for sick and late machines only every 1.75 s. Renewals are about a tenth of what is left there.
+
 ## What stands in the way
 
 - **The profile is flat.** No line has 3%, and the hottest are each the first touch of a record. A worker of one slot reports one task at a time, a
