@@ -18,6 +18,7 @@ from slackwater.core.replicas.tuning import (
     MOBBED,
     MOST_FOLLOWED,
     RECEIVERS,
+    SCHEDULER_MOBBED,
     SENDERS_COMPARED,
     TREE_BYTES,
     WATCHED_SECONDS,
@@ -138,9 +139,12 @@ class Transfers:
         if result.size >= TREE_BYTES:
             wanted = max(result.refs, self._cluster.requested_copies.get(result.key, 0))
             return result.hot or wanted > RECEIVERS
-        if not (result.hot and result.data is None and result.holders):
+        holders = result.holders or {}
+        if result.data is None and not holders:  # such as a function that all tasks take
+            return min(result.refs, len(self._cluster.workers)) > SCHEDULER_MOBBED
+        if not (result.hot and result.data is None):
             return False
-        return all(e.sending >= MOBBED for e in islice(reversed(result.holders), SENDERS_COMPARED))
+        return all(e.sending >= MOBBED for e in islice(reversed(holders), SENDERS_COMPARED))
 
     def _any_holder(self, result: Result, worker: Worker) -> Worker | None:
         """None stands for the scheduler, which has literals and tiny results, and relays."""

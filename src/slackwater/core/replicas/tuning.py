@@ -15,6 +15,7 @@ REMEMBERED_DROPS = 256  # for each worker, to notice a copy that goes and comes 
 # --- Sources
 
 TREE_BYTES = 2 * MIB  # anything smaller gains nothing from being passed on in pieces
+SCHEDULER_MOBBED = 64  # workers that may want a small literal, past which it goes down a tree
 MOBBED = 16  # fetches from each holder, past which even a small hot result goes down a tree
 RECEIVERS = 2  # of one result, for each worker on its own machine; and between machines in a tree
 MOST_FOLLOWED = 8  # broadcasts that one worker takes part in at once; each has a link of its own
