@@ -33,7 +33,7 @@ all of pandas and Dask from such a folder, and searched them again for each new 
 "The same file" is the same path on the same mount: one boot's device, or one file server's export.
 The path alone would give each machine the client's settings module. Inodes are equal on cloned disks.
 
-Every batch has the kit, so it has only 64 KiB of source, of the latest files. The rest have digests.
+Every worker gets the kit, so it has only 64 KiB of source, of the latest files. The rest have digests.
 The limit can fail a task, but never changes an answer.
 
 A module that a task writes is run as it is, but a process looked at its files only once for each
@@ -45,6 +45,13 @@ the module's root folder, and each task looks at the roots alone.
 Set-up's modules are in the processes' parent, which other clients share. Reloading them there at
 `restart` would wipe those clients' state, and wait for every worker. So the edition names the
 restart, and only that client's processes reload, until it calls `run` again.
+
+That call at first reloaded all of set-up's modules in the parent, which
+[wiped other clients' state](bugs/anothers-restart-wipes-set-up.md) after all. Refusing the call needs
+to know whether those clients are still there, which a worker does not. Following imports from the
+edited module would miss `from a import RATE` unless each source were searched again. So the parent
+remembers the top-level modules in each caller's edition, spares those that the restarted client's
+edition lacks, and fails the other callers of any that it does reload.
 
 ## Costs
 
@@ -60,3 +67,6 @@ The submitting thread's processor time, for 2,000 calls of `submit` on a crowded
 That is a `stat` of each file, which a `map` or a graph pays once. inotify would end it on a local
 disk, and was not tried. Such a job's kit, of about 16 KiB at most beside its paths, goes to every worker
 once. Each task makes one `stat` for each root. A stored kit has one more field.
+
+Every batch once had the whole kit: 3,000 calls of `submit` took 46 MB on the wire, against 2 MB with
+no edition. A connection now [carries it once](bugs/each-submit-sends-its-kit-again.md).

@@ -3,6 +3,7 @@
 import importlib
 import os
 import sys
+from importlib.util import LazyLoader, find_spec, module_from_spec
 from pathlib import Path
 
 import dask
@@ -212,3 +213,82 @@ def test_an_edition_needs_no_room_on_a_workers_disk():
     run = Run(1, 0, b"", [], 1, 0, 0, False, 0, files=7)
     assert not (files.holds_up(run) or effects)
     assert (files.edition_of(run), files.outfit_of(run)) == (b"sources", PLAIN)
+
+
+def test_restart_and_run_leave_the_modules_that_only_another_client_has_set_up(desk):  # noqa: F811
+    theirs, own = desk.module(STATEFUL.format(1)), desk.module(STATEFUL.format(1), "old_rates_b")
+    with desk.fleet.client() as other:
+        other.run(theirs.load)
+        desk.client.run(own.load)
+        for name in ("old_rates", "old_rates_b"):
+            desk.module(STATEFUL.format(22), name)
+        desk.client.restart()
+        desk.client.run(own.load)
+        assert other.submit(theirs.rate, 0).result() == 101
+        assert desk.client.submit(theirs.rate, 1).result() == 22
+        assert desk.client.submit(own.rate, 2).result() == 122
+        assert other.submit(theirs.rate, 3).result() == 101
+
+
+def test_a_client_is_told_that_anothers_restart_has_renewed_a_module_of_both(desk):  # noqa: F811
+    module = desk.module(STATEFUL.format(1))
+    with desk.fleet.client() as other:
+        other.run(module.load)
+        desk.module(STATEFUL.format(22))
+        desk.client.restart()
+        desk.client.run(module.rate, 0)
+        assert "Call client.run again" in str(other.submit(module.rate, 1).exception())
+        other.run(module.load)
+        assert other.submit(module.rate, 2).result() == 122
+
+
+def test_restart_has_no_bearing_on_an_edit_that_comes_after_it(desk):  # noqa: F811
+    desk.client.restart()
+    desk.client.register_worker_callbacks((module := desk.module(STATEFUL.format(1))).load)
+    for rate in (22, 333, 4444):
+        assert desk.client.submit(module.rate, rate).result() == 101
+        desk.module(STATEFUL.format(rate))
+    desk.client.restart()
+    assert "a plugin or a preload" in str(desk.client.submit(module.rate, 0).exception())
+
+
+def test_an_edition_loads_no_lazy_module(project, tmp_path):
+    (tmp_path / "old_rates_b.py").write_text("1 / 0")
+    spec = find_spec("old_rates_b")
+    spec.loader = LazyLoader(spec.loader)
+    sys.modules[spec.name] = module = module_from_spec(spec)
+    spec.loader.exec_module(module)
+    assert "old_rates" in edition_of(project.rate).tops
+
+
+@pytest.mark.parametrize("folder", ["cafe", os.fsdecode(b"caf\xe9")], ids=["text", "bytes"])
+def test_an_edition_bears_odd_folders_and_a_namespace_with_no_parent(project, tmp_path, folder):
+    (inner := tmp_path / folder / "old_rates_c" / "inner").mkdir(parents=True)
+    (inner / "deep.py").touch()
+    (tmp_path / folder / "old_rates_d.py").touch()
+    sys.path.append(str(tmp_path / folder))  # `project` puts the path back
+    importlib.import_module("old_rates_c.inner.deep")
+    del sys.modules["old_rates_c"]
+    edition = Edition().with_all({"old_rates_c.inner.deep", "old_rates_d", "old_rates_a"})
+    assert str(tmp_path / "old_rates_a.py") in [e.path for e in read_edition(edition.packed).files]
+
+
+@bug("running-tasks-module-is-not-seen")
+def test_a_task_runs_the_module_that_one_which_is_still_running_has_written(idle):  # noqa: F811
+    def write():
+        Path(path).write_text("RATE = 22")
+        written.write_text("")
+        read.read_text()
+
+    def rate():
+        written.read_text()
+        return __import__("old_rates").RATE
+
+    client, path = idle.fleet.start(1, cap="1GiB", slots=2), idle.module("RATE = 1").__file__
+    idle.client = client
+    for pipe in (written := idle.data / "written", read := idle.data / "read"):
+        os.mkfifo(pipe)
+    reader, _writer = client.submit(rate), client.submit(write)
+    found = reader.result()
+    read.write_text("")
+    assert found == 22

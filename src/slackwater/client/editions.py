@@ -12,12 +12,13 @@ import re
 import secrets
 import sys
 import time
-from collections.abc import Iterable, Iterator, Mapping, Set
+from collections.abc import Iterator, Mapping, Set
 from contextlib import suppress
 from functools import lru_cache
 from glob import iglob
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from importlib.util import resolve_name
+from inspect import getattr_static
 from types import CodeType, MappingProxyType
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
@@ -59,6 +60,7 @@ class Edition(NamedTuple):
 
     names: frozenset[str] = frozenset()  # that have been looked up
     files: Mapping[str, _File] = MappingProxyType({})
+    tops: frozenset[str] = frozenset()
     inherited: bytes = b""  # from the job of the task that submits
     restart: int = 0
     packed: bytes = b""
@@ -71,12 +73,14 @@ class Edition(NamedTuple):
         parents = read_edition(inherited)
         files = {each.path: _file_at(each.path, each) for each in parents.files}
         restart = parents.restart if inherited != self.inherited else self.restart
-        fresh = Edition(frozenset(), files, inherited, restart, _packed(files, restart))
-        return fresh.with_all(self.names)
+        fresh = Edition(frozenset(), files, frozenset(parents.tops), inherited, restart)
+        earlier = self.files.items() if restart and restart == self.restart else ()
+        firsts = {path: each.source.at_restart or each.source.digest for path, each in earlier}
+        return fresh.with_all(self.names)._with_firsts(firsts)
 
     def restarted(self) -> Edition:
-        restart = secrets.randbits(62) + 1
-        return self._replace(restart=restart, packed=_packed(self.files, restart))
+        fresh = self.renewed()._replace(restart=secrets.randbits(62) + 1)
+        return fresh._with_firsts(dict.fromkeys(fresh.files, 0))
 
     def with_all(self, named: Set[str | CodeType]) -> Edition:
         """Takes modules' names, and code that may import some."""
@@ -85,17 +89,28 @@ class Edition(NamedTuple):
         if not new:
             return self
         files, queue, met = dict(self.files), sorted(new), set(new)
+        tops = set(self.tops)
         for name in queue:  # the nearest first
             for path, package in _files_of(name) if len(files) < MOST_FILES else ():
                 if path not in files:
                     files[path] = file = _file_at(path, None)
                     queue += sorted(more := _imported_in(file.source.text or b"", package) - met)
                     met |= more
-        packed = self.packed if len(files) == len(self.files) else _packed(files, self.restart)
-        return self._replace(names=self.names | new, files=files, packed=packed)
+                    tops.add(name.partition(".")[0])
+        grown = self._replace(names=self.names | new, files=files, tops=frozenset(tops))
+        return grown if len(files) == len(self.files) else grown._replace(packed=_packed(grown))
 
     def added_to(self, kit: bytes) -> bytes:
         return _with_edition(kit, self.packed) if self.packed else kit
+
+    def _with_firsts(self, digests: Mapping[str, int]) -> Edition:
+        """Takes those that files had as they were first read since the restart."""
+        files = dict(self.files)
+        for path in files.keys() & digests.keys():
+            source = files[path].source
+            first = 0 if digests[path] == source.digest else digests[path]
+            files[path] = files[path]._replace(source=replace(source, at_restart=first))
+        return (marked := self._replace(files=files))._replace(packed=_packed(marked))
 
     def _is_current(self, path: str) -> bool:
         file = self.files[path]
@@ -138,13 +153,18 @@ def _is_recent(stamp: _Stamp) -> bool:
     return stamp is not None and abs(time.time() - stamp[0] / 1e9) < SETTLING_SECONDS
 
 
-def _packed(files: Mapping[str, _File], restart: int) -> bytes:
+def _packed(edition: Edition) -> bytes:
+    """A path that is no text can't be sent, so its file is left to the workers' copies."""
     sources, room = [], MOST_TEXT
-    for source, _, _ in sorted(files.values(), key=lambda each: each.stamp or (), reverse=True):
+    files = (
+        e for e in edition.files.values() if (e.source.path + e.source.real_path).isprintable()
+    )
+    for source, _, _ in sorted(files, key=lambda each: each.stamp or (), reverse=True):
         fits = (size := len(source.text or b"")) <= room
         room -= size * fits
         sources.append(source if fits else replace(source, text=None))
-    return packed_edition(Sources(sorted(sources, key=lambda each: each.path), restart))
+    sources.sort(key=lambda each: each.path)
+    return packed_edition(Sources(sources, edition.restart, sorted(edition.tops)))
 
 
 @lru_cache(maxsize=8)
@@ -152,18 +172,20 @@ def _with_edition(kit: bytes, edition: bytes) -> bytes:
     return encode(replace(read_kit(kit), edition=edition))
 
 
-def _spec_of(name: str, folders: Iterable[str] | None) -> ModuleSpec | None:
-    """Imports nothing."""
+def _spec_of(name: str, folders: list[str] | None) -> ModuleSpec | None:
+    """Imports nothing, and loads no lazy module."""
     if name in sys.modules:
-        return getattr(sys.modules[name], "__spec__", None)
+        spec = getattr_static(sys.modules.get(name), "__spec__", None)
+        return spec if isinstance(spec, ModuleSpec) else None
     with suppress(KeyError, OSError):  # a namespace within a package that is not imported
-        return PathFinder.find_spec(name, None if folders is None else list(folders))
+        return PathFinder.find_spec(name, folders)
     return None
 
 
 def _files_of(name: str) -> Iterator[tuple[str, str]]:
     """Those of the user's own that its import runs, each with its package's name."""
-    parts, folders = name.split("."), None
+    parts = name.split(".")
+    folders: list[str] | None = None
     for count in range(1, len(parts) + 1):
         if (spec := _spec_of(".".join(parts[:count]), folders)) is None:
             return
@@ -173,7 +195,10 @@ def _files_of(name: str) -> Iterator[tuple[str, str]]:
             if count == 1 and _has_installed(spec.origin, bool(spec.submodule_search_locations)):
                 return
             yield os.path.abspath(spec.origin), spec.parent or ""
-        if not (folders := spec.submodule_search_locations):
+        folders = []
+        with suppress(KeyError):  # a namespace whose parent has been taken out of `sys.modules`
+            folders = list(spec.submodule_search_locations or ())
+        if not folders:
             return
 
 

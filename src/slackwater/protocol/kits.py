@@ -16,6 +16,7 @@ from msgspec.msgpack import Decoder, encode
 
 from slackwater.protocol.base import Message, Record
 
+SAME_KIT = b"="  # in a Submit, stands for the last one that was sent on its connection
 KIT_FILE = ".slackwater-kit"
 KIT_VARIABLE = "_SLACKWATER_KIT"  # in a task, the path of its kit, for the clients that it starts
 SCRIPT_VARIABLE = "_SLACKWATER_SCRIPT"  # see `Kit.script_folder`; quoted as in a URL
@@ -40,11 +41,13 @@ class Source(Record):
     disk: int  # see `system.disks`
     digest: int
     text: bytes | None  # if there was room for it
+    at_restart: int = 0  # its first digest since the client's `restart`, if that was another
 
 
 class Sources(Record):
     files: list[Source] = []
     restart: int = 0  # tells the client's latest `restart` from any other
+    tops: list[str] = []  # the files' top-level modules
 
 
 class Kit(Record):

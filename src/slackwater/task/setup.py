@@ -153,13 +153,13 @@ class SetUp:
             self._tell(news)
         return not (news and news.taken)
 
-    def obstacle(self) -> str:
+    def obstacle(self, session: int) -> str:
         """Why the next task would lack set-up that it needs, or ""."""
         context = self.context
         is_retry = bool(errors)
         obstacle = context.refusal or self._clash or self.code.obstacle()
         is_set_up, has_plugins = not self.plugins.serves_tasks, bool(context.plugins)
-        obstacle = obstacle or self.code.on_disk.follow_restart(is_set_up, has_plugins)
+        obstacle = obstacle or self.code.on_disk.follow_restart(session, is_set_up, has_plugins)
         obstacle = obstacle or self.plugins.require(context)
         if is_retry:
             self._report()
@@ -241,6 +241,8 @@ class SetUp:
             )
             if call and not is_tied:
                 _warn(f"started threads ({pool}) that can't be forked, so {what}")
+        if report.has_called:
+            self.code.on_disk.note_call()
         if call and report.has_called:  # a user's line may have begun meanwhile
             is_harmless = report.is_forkable and not had_effect and self._kept_to_itself()
             report.again = call() if is_harmless else b""

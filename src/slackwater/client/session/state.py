@@ -21,6 +21,8 @@ from contextlib import suppress
 from itertools import islice
 from typing import Any, ClassVar
 
+from msgspec.structs import replace
+
 from slackwater.client.errors import ClusterError, ClusterFull, LimitExceeded, as_exception
 from slackwater.client.replies import Bell, Reply, locked, wait_until
 from slackwater.client.session.holds import Hold, Holds, Lease
@@ -57,6 +59,7 @@ from slackwater.protocol.clients import (
     Want,
 )
 from slackwater.protocol.coordination import Coordinate, HeldLease, Process, Step, receipt_number
+from slackwater.protocol.kits import SAME_KIT
 from slackwater.protocol.parts import PART_BYTES, in_parts
 from slackwater.system import listings
 
@@ -99,6 +102,7 @@ class Session:
         self._unacknowledged: deque[Outgoing] = deque()
         self._requests: dict[int, Outgoing] = {}
         self._unsent: deque[Outgoing] = deque()
+        self._sent_kit = b""  # the last on the present connection
         self._collected: set[int] = set()  # a graph's outputs, until they are released
 
     # For any thread.
@@ -271,6 +275,7 @@ class Session:
         finished += [id for item in unheard for id in item.finished]
         news = [Outgoing(each, size_of(each)) for each in map(SeenFinished, pieces(finished))]
         self._unsent = deque([*news, *unheard, *reminders, *self._requests.values()])
+        self._sent_kit = b""
         for item in self._unsent:
             item.uploaded = False
             item.values = []
@@ -290,10 +295,18 @@ class Session:
                     Outgoing(part, PART_BYTES) for part in reversed([*in_parts(item.message)])
                 )
                 continue
-            frame.append(item.message)
+            frame.append(self._shortened(item.message))
             size += item.size or KEY_BYTES * len(getattr(item.message, "keys", ()))
             awaited |= item.reply is not None and isinstance(item.message, Change)
         return [*frame, Ping()] if awaited else frame
+
+    def _shortened(self, message: Message) -> Message:
+        """A kit may have many times the bytes of a batch, so a connection carries it once."""
+        if isinstance(message, Submit) and message.kit:
+            if message.kit == self._sent_kit:
+                return replace(message, kit=SAME_KIT)
+            self._sent_kit = message.kit
+        return message
 
     def next_uploads(self) -> list[Outgoing]:
         return [item for item in islice(self._unsent, UPLOADS_AT_ONCE) if not item.is_sendable]

@@ -52,6 +52,10 @@ _IN_USE = (
     "{} has been edited since set-up imported it, and a plugin or a preload may have kept "
     "something in it. Upload it, or restart the workers"
 )
+_RUN_AGAIN = (
+    "{} has been edited, and another client has called restart and run since. So its module has "
+    "lost what this client's set-up left there. Call client.run again"
+)
 
 
 class _Loaded(NamedTuple):
@@ -69,12 +73,18 @@ class OnDisk:
         self._copies = Copies(os.path.abspath(folder))
         self._sources: dict[str, Source] = {}  # of the edition, by either of their paths
         self._restart = 0  # the task's client's latest
-        self._set_up_after: set[int] = set()  # the restarts that a call of `run` has followed
+        self._tops: set[str] = set()  # of the edition
+        # By each restart that a call of `run` has followed, the modules that it left to others.
+        self._spared: dict[int, set[str]] = {}
+        self._callers: dict[int, set[str]] = {}  # by session, the modules that its `run` has used
+        self._calling = 0, self._tops
+        self._bereft: dict[int, str] = {}  # the edited file for which a caller's have run again
         self._reloaded_for = 0  # the restart, in a process that has lost some set-up by that
         self._is_reloading = self._may_be_outdated = False
         self._roots: dict[str, int] = {}  # of its own modules, each with its time at the last look
         self._loaded: dict[str, dict[str, _Loaded]] = {}  # by top-level name, and then by path
         self._own: dict[str, _Loaded] = {}  # those that it has not inherited
+        self._agreed: set[str] = set()  # those that need no look while edition and roots stay
         self._digests: dict[str, int] = {}  # by place
         self._archives: dict[str, int] = {}  # the version whose contents zipimport has listed
         self._submitted = inf  # the running task, on the monotonic clock
@@ -89,7 +99,8 @@ class OnDisk:
         if edition != module_copies.edition:
             sources, self._restart = (sent := read_edition(edition)).files, sent.restart
             self._sources = {e.real_path: e for e in sources} | {e.path: e for e in sources}
-            module_copies.edition, self._until = edition, -inf
+            module_copies.edition, self._tops, self._until = edition, set(sent.tops), -inf
+            self._agreed.clear()
 
     def begin_task(self, submitted: float, edition: bytes) -> bool:
         """False if this process has a module in another version than the task's."""
@@ -100,11 +111,13 @@ class OnDisk:
             return True
         if self._reloaded_for not in (0, self._restart):
             return False
+        if roots != self._roots:
+            self._agreed.clear()
         self._roots, self._since, self._until = roots, -inf, time.monotonic()
-        self._may_be_outdated = self._restart != 0 and self._restart not in self._set_up_after
+        self._may_be_outdated = self._restart != 0 and self._spared.get(self._restart) != set()
         current, now = [], time.time_ns()
         for path, loaded in self._own.items():
-            if (status := status_of(path)) is None:
+            if path in self._agreed or (status := status_of(path)) is None:
                 continue
             is_same = version_of(status) == loaded.version
             changed = loaded.changed if is_same else last_change(path, status)
@@ -112,6 +125,7 @@ class OnDisk:
                 current.append((path, changed))
             if not is_marked(status) and (sent := self._as_sent(path)):
                 if sent.digest == loaded.digest:
+                    self._agreed.add(path)
                     continue
                 self._until = -inf
                 return False
@@ -127,15 +141,23 @@ class OnDisk:
         self._copies.note_current(tuple(current), now)
         return True
 
-    def follow_restart(self, is_set_up: bool, has_plugins: bool) -> str:
+    def follow_restart(self, session: int, is_set_up: bool, has_plugins: bool) -> str:
         """After `restart`, set-up's modules all run again if any has been edited, as on Dask.
 
-        That is only for this client, until it calls `run`. Says why it can't be done.
+        That is only for this client, until it calls `run`. Those that only other clients' work has
+        named are left alone. Says why the task can't run.
         """
+        if is_set_up:
+            self._calling = session, self._tops
+        elif session in self._bereft:
+            return _RUN_AGAIN.format(self._bereft[session])
         if not self._may_be_outdated:
             return ""
         before = {top: dict(each) for top, each in self._loaded.items()}
-        loaded = {path: it for each in before.values() for path, it in each.items()}
+        others = {caller: tops for caller, tops in self._callers.items() if caller != session}
+        due = self._spared.get(self._restart, set(before))
+        spared = due.intersection(set[str]().union(*others.values())) - self._tops
+        loaded = {path: it for top in due - spared for path, it in before[top].items()}
         modules = {
             os.path.abspath(at): e for e in list(sys.modules.values()) if (at := _file_of(e))
         }
@@ -147,6 +169,8 @@ class OnDisk:
                 return _IN_USE.format(edited)
             if edited and not is_set_up:
                 self._reloaded_for = self._restart
+            elif edited:
+                self._bereft |= {e: edited for e, tops in others.items() if tops & (due - spared)}
             for module in modules.values() if edited else ():  # each after those that it imports
                 program.forget_functions()
                 importlib.reload(module)
@@ -156,11 +180,21 @@ class OnDisk:
         finally:
             self._is_reloading = False
         self._may_be_outdated = False
-        self._set_up_after.update([self._restart] * is_set_up)
+        if is_set_up:
+            self._spared[self._restart] = spared
         return ""
 
+    def note_call(self) -> None:
+        """The latest set-up has called a user's function."""
+        session, tops = self._calling
+        self._bereft.pop(session, None)
+        if used := self._loaded.keys() & tops:
+            self._callers.setdefault(session, set()).update(used)
+
     def _is_outdated(self, path: str, loaded: _Loaded) -> bool:
-        if (status := status_of(path)) is None:
+        """Not if it was edited only after the restart."""
+        sent, status = self._as_sent(path), status_of(path)
+        if status is None or (sent and sent.at_restart == loaded.digest):
             return False
         wanted = self._version_for_task(path, status, last_change(path, status), read(path))
         return xxh3_64_intdigest(wanted) != loaded.digest
@@ -276,6 +310,7 @@ class OnDisk:
         if loader.name in sys.modules or not path.endswith(".py"):  # so it serves later tasks
             self._own[path] = loaded
         self._digests.pop(place, None)
+        self._agreed.discard(path)
         return source
 
     def _version_for_task(

@@ -24,6 +24,7 @@ from slackwater.core.state.stored import Shelf, StoredSession, StoredWorker
 from slackwater.protocol import clients as link
 from slackwater.protocol.base import TASK_TICKET, Cause, Failure, Ping
 from slackwater.protocol.coordination import Acquire, Coordinate, Process
+from slackwater.protocol.kits import SAME_KIT
 from slackwater.protocol.parts import Joiner, Part
 from slackwater.protocol.tokens import WORKER_TICKET
 
@@ -38,6 +39,7 @@ class _Connection(Proof):
     inbox: deque[link.FromClient] = field(default_factory=deque)
     parts: Joiner = field(default_factory=Joiner)
     finished: set[int] = field(default_factory=set)  # as it heard before it reconnected
+    kit: bytes = SAME_KIT  # the last that it has sent. This one is refused
     held_for: float = 0.0  # seconds since one of its changes last found room, if one has not
 
 
@@ -182,6 +184,10 @@ class Clients:
         self._heard_at = session.heard_at = self._cluster.now
         held_back = bool(connection.inbox)
         for message in messages:
+            if isinstance(message, link.Submit) and message.kit == SAME_KIT:
+                message.kit = connection.kit
+            elif isinstance(message, link.Submit) and message.kit:
+                connection.kit = message.kit
             if isinstance(message, link.CloseJob):  # which nothing may hold back
                 session.closing.discard(message.job)
             elif not isinstance(message, Part):
