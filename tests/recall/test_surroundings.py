@@ -143,6 +143,17 @@ def test_tasks_that_each_need_a_new_process_get_forks(desk):  # noqa: F811
     assert (len(pids), len(pythons)) == (4, 1)
 
 
+def test_those_forks_have_the_libraries_that_earlier_tasks_imported(desk):  # noqa: F811
+    def read(path):
+        was_imported = "pandas" in sys.modules
+        __import__("pandas")
+        return path.read_text() and was_imported
+
+    for at in range(4):
+        (desk.data / str(at)).write_text("1")
+    assert [desk.cached(read, path).result() for path in desk.data.iterdir()][-1]
+
+
 class Store(fsspec.AbstractFileSystem):
     protocol = "gs"
 

@@ -341,6 +341,7 @@ class Pool:
             line.share(["cloudpickle"])  # so that there is a template
         if not holder and task.run.payload.endswith(COVER_MARK):  # each may need a new process
             line.share(["cloudpickle", "slackwater.task.coverage.check"])
+            line.share_libraries()
         if line.is_importing and not holder:  # it would import for itself
             return
         origin = holder.process if holder else line.origin
