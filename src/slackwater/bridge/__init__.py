@@ -18,7 +18,7 @@ from typing import Any
 
 import slackwater
 from slackwater import unsupported
-from slackwater.bridge import boosting, netcdf, optuna, timings
+from slackwater.bridge import netcdf
 from slackwater.dask_compat.diverting import (
     by_name,
     divert,
@@ -53,15 +53,20 @@ def install() -> None:
         after_import("distributed", change, needed_by="distributed")
     after_import("joblib", _register_backends, needed_by="joblib")
     after_import("xarray", _divert_xarray, needed_by="xarray.backends")
-    after_import("xgboost.dask", boosting.change_xgboost, needed_by="xgboost")
-    after_import("lightgbm.dask", boosting.change_lightgbm, needed_by="lightgbm")
-    after_import("dask_ml.model_selection.methods", timings.change_searches, needed_by="dask_ml")
-    after_import(
-        "dask_ml.model_selection._incremental",
-        timings.change_incremental_searches,
-        needed_by="dask_ml",
-    )
-    after_import("optuna_integration.dask", optuna.change_optuna, needed_by="optuna_integration")
+    searches = "dask_ml.model_selection"
+    for name, needed_by, module, function in (
+        ("xgboost.dask", "xgboost", "boosting", "change_xgboost"),
+        ("lightgbm.dask", "lightgbm", "boosting", "change_lightgbm"),
+        (f"{searches}.methods", "dask_ml", "timings", "change_searches"),
+        (f"{searches}._incremental", "dask_ml", "timings", "change_incremental_searches"),
+        ("optuna_integration.dask", "optuna_integration", "optuna", "change_optuna"),
+    ):
+        after_import(name, partial(_change_through, module, function), needed_by)
+
+
+def _change_through(module: str, function: str, library: Any) -> None:
+    """That module of this package is loaded only now, so that a task process starts small."""
+    getattr(import_module(f"{__name__}.{module}"), function)(library)
 
 
 def _register_arrow_types(_: Any) -> None:
