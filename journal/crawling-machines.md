@@ -39,6 +39,6 @@ So a crawl costs about 5 s and the work that was done, as a loss does.
 
 ## What is left
 
-- A task that has had an effect, has a client, is `once` or is tied there stays, however slowly it goes.
+- A task that has had an effect, has sent a command on a plain socket, has a client, is `once` or is tied there stays, however slowly it goes.
 - An effect in the microseconds between the look and the kill is repeated, as after a loss.
 - A machine that is under four times slower keeps its running tasks. So does one whose host steals its cores in slices too short to delay a timer.

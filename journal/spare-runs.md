@@ -17,12 +17,13 @@ can start first, and only once. While that goes on, the group's parts cross no l
 judged as any other copy is: it counts if it has the first run's checksum, and is deleted if not. No state changes, so there is no
 path on which a second draw or a replaced file could undo, fail or mix with anything.
 
-- It asks `would_repeat_effect`, like every optional second run. A task that left any trace, has children, is tied or reserves gets none.
+- It asks `would_repeat_effect`, like every optional second run. A task gets none if it left any trace, has children, is tied or reserves. A command on a plain
+  socket is such a trace, though it marks no task. Nor does a `repeatable` one, which has no fence.
 - A group gets one run until that has matched, and none once more than a fifth have missed. So a random task, or one with an effect that can't be
   seen and a value that changes, runs once too often and not hundreds of times.
 - A hot input that was released is made again by the ordinary path, under a hold. If that run fails or differs while only the hold needs it, the
   run does not count and the hold goes. Ordinarily a different table would replace every part.
-- A run that holds up its worker's own tasks for three times the usual, or that nothing needs, is stopped.
+- A run that holds up its worker's own tasks for three times the usual, or that nothing needs, is stopped. So is such a run of a hot input.
 
 ## Figures
 
@@ -48,14 +49,15 @@ With one of 16 machines' disks 100 times slower from the barrier on, scoring too
 
 - **Only idle workers help.** The table then had to reach them after they were idle, over links that were full of levelled parts: 46 s against 49.
 - **The table in a lane.** Workers take from lanes only when their backlogs are empty, so it was made 14 s late. It is now steered to an early worker.
-  Doing the same after a lost machine made the table at 4 s and not 21, but the night no shorter, and was left out.
+  Doing the same after a lost machine made the simulated night no shorter, so it was left out at first. On 2,000 real workers a machine was then lost,
+  its parts' index waited 17 s in a lane, and the spare runs waited for it. Any hot result that is made again now goes to a backlog.
 - **Each helping machine makes its own table.** That needs no link, but has two runs of one task at once, which the promises rule out.
 - **Trusting the forecast.** Where slots are lent it is up to 1.7 times too long. On 21 even machines it had the table made again 4 s before the end, for nothing.
 - **Helping any late machine.** With even speeds and uneven parts it gained too. But a finished task would then run twice in a healthy cluster.
 
 ## What it costs, and what is left
 
-A finished task can now run again on a machine that is only a quarter slower than most. An effect that is not seen is repeated then, as after a loss.
+A finished task can now run again on a machine that is only a quarter slower than most. It is one that was seen to write nothing, and to send nothing but plain reads.
 Only a task with one large input is helped, and only if that input's own inputs are hot or tiny. A part that comes from a shuffle, or from another
 released part, still waits or is copied. Nothing is helped while users contest the slots, or the cluster is three quarters full.
 A task that has begun stays, unless its machine [crawls](crawling-machines.md).

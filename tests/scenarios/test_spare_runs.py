@@ -68,6 +68,7 @@ EFFECTS = {
     "seen": {"habits": Habits(marked=True)},
     "commanded": {"habits": Habits(commands=True)},
     "declared": {"options": Options(writes=True)},
+    "repeatable": {"options": Options(repeatable=True)},
     "once": {"options": Options(once=True)},
 }
 
@@ -130,3 +131,10 @@ def test_a_table_for_lost_parts_is_made_before_the_backlogs_have_ended():
     night.stage.run_for(2)
     night.stage.cause.crash("w0")
     assert night.stage.run_until(lambda: night.table.finishes == 2, 8)
+
+
+def test_a_table_whose_second_run_hangs_is_stopped_and_holds_up_nothing():
+    night = Night()
+    night.table.seconds = 1_000.0
+    assert night.finish() < 1.2 * UNHELPED
+    assert night.table.runs == 2 and night.table.finishes == 1

@@ -22,6 +22,7 @@ from slackwater.core.state.records import (
     HELD_BACK,
     IDLE,
     MISSING,
+    RUNNING,
     Group,
     Result,
     Task,
@@ -51,11 +52,11 @@ class SpareRuns:
         self._wanted: set[Group] = set()  # as of the last cycle
         self._held: dict[Result, Group] = {}  # each for the spare runs of that group
         self._optional: dict[Task, Result] = {}  # each for that input
+        self._prepared_at = 0.0  # when the latest of those were asked for
         self._lineages: dict[Result, list[Task] | None] = {}  # of hot inputs, in this cycle
 
     def cycle(self) -> None:
-        if any(task.state in (MISSING, HELD_BACK) for task in self._optional):
-            self._give_up()
+        self._watch_optional()
         self._count_unfinished()
         for placement in self._placements.values():
             placement.tails.cycle(self)
@@ -104,7 +105,7 @@ class SpareRuns:
             if makers and dep.task.state == IDLE:
                 reason = f"{result.group.report.name} is to be made again for a late machine"
                 cluster.note("recompute", dep, None, reason)
-            self._held[dep] = result.group
+            self._held[dep], self._prepared_at = result.group, cluster.now
             self._lifecycle.hold(dep)
             self._lifecycle.activate(dep)
         return all(dep.ready for dep in inputs)
@@ -182,12 +183,27 @@ class SpareRuns:
             if key not in worker.strays:
                 del self._running[key]
                 self._missed[group] += group in self._wanted  # or else its inputs were let go
-            elif (own := next(iter(worker.assigned.values()), None)) is not None:
-                waited = self._cluster.now - max(worker.busy_since, worker.strays[key].since)
-                if waited > OVERDUE_TIMES * (group.longest + own.group.longest) + KILLED_SECONDS:
-                    del self._running[key]
-                    self._missed[group] += 1
-                    self._cluster.recall(worker, [key], stop=True)
+            elif worker.assigned and self._is_overdue(worker, group, worker.strays[key].since):
+                del self._running[key]
+                self._missed[group] += 1
+                self._cluster.recall(worker, [key], stop=True)
+
+    def _watch_optional(self) -> None:
+        """Gives up if one is held up. An unneeded run is usually left to finish, but not these."""
+        for task in [each for each in self._optional if each.active and self.is_optional(each)]:
+            worker = task.worker if task.state == RUNNING else None
+            is_overdue = worker and self._is_overdue(worker, task.group, self._prepared_at)
+            if is_overdue or task.state in (MISSING, HELD_BACK):
+                self._give_up()
+            if worker and not task.needed:
+                self._states.recall(task, stop=True)
+
+    def _is_overdue(self, worker: Worker, group: Group, since: float) -> bool:
+        """Whether it has long finished nothing, though it was given a task of this group then."""
+        own = next(iter(worker.assigned.values()), None)
+        longest = group.longest + (own.group.longest if own else 0.0)
+        waited = self._cluster.now - max(worker.busy_since, since)
+        return waited > OVERDUE_TIMES * longest + KILLED_SECONDS
 
     def _is_barred(self, group: Group) -> bool:
         return MATCHES_A_MISS * self._missed[group] > self._matched[group]
@@ -210,7 +226,8 @@ class SpareRuns:
         is_sound = task.made and result.checksum > 0 and result.error is None
         is_special = result.is_at_scheduler or result.stays or task.exchange is not None
         is_known = task.key in cluster.unique or task.key in cluster.offspring
-        left_traces = task.key in cluster.traces and not task.is_repeatable
+        # No fence keeps a repeatable one from rewriting what its takers are reading.
+        may_act = task.key in cluster.traces or task.is_repeatable
         is_bound = task.degree > MOST_REMADE or task.reserves or tied_to(task) or task.is_once
-        is_barred = is_special or is_known or left_traces or is_bound
+        is_barred = is_special or is_known or may_act or is_bound
         return is_sound and not (is_barred or would_repeat_effect(result))
