@@ -74,8 +74,15 @@ Now each site reads a run of neighbouring outputs, each on its member of that ou
 | Three machines' links are a third slower, before | 67.1 | 159 |
 | The same, now | 51.6 | 110 |
 
-On 20 real machines, in one run of each, the second shuffle took 23.4 s for 27.1, and its regroupings waited 277 slot-seconds for 984. That run had a machine
-with a stalled disk, which was given up. What is left is two crossings of 10 s each, at the links' rate, 17 s of reading on full cores, and the second shuffle's cutting.
+On 20 real machines the night took **49.1 s** in one run, which also had the next section's change. Three runs before took 57.8, 66.2 and 68.0. Slots waited 30% of their time for copies.
+The goal of 40 s is missed:
+
+| Seconds | What stands in the way |
+|---|---|
+| 16 | Reading and cutting, on full cores, after 4 s of planning and the small side |
+| 11 and 10 | The two crossings, at about 250 MB/s a machine, which is all that these links have carried. They could overlap the rest only if bytes were pushed to their readers |
+| 11 | The second shuffle's first hop. It ended within 6 s on 17 machines, and the other three waited more for their disks |
+
 Three copies of the rows are kept in turn, in room for two thirds of one, so the 169 GiB that are spilled can fall by little: the simulator spills as much, of which 20 GB are first hops'.
 
 Dealing runs of one group's length to the sites in turn would spread a costly range of outputs better. But by arithmetic some workers would get up to a third more
