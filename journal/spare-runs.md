@@ -39,7 +39,8 @@ score. Seconds of scoring for seeds 1 to 4, where evenly busy slots would take 2
 | And only a backlog that is seen to be late begins it. **Chosen** | 23.5, 23.3, 26.4, 24.4 | 24.9, 26.3, 29.8, 31.0 |
 
 From 90% of the machines to the last then takes 0.2 to 2.1 s, and 2 to 7% of the parts are read twice. Other changes to the shuffle and the broadcast
-came in between the rows. On 250 machines, with one seed, scoring fell from 42.3 s to 31.1, and its tail from 7.1 to 2.3. The reads' tail is
+came in between the rows. On 250 machines, with one seed, scoring fell from 42.3 s to 31.1, and its tail from 7.1 to 2.3. With all later changes they are 27.4 and 2.0.
+No real fleet has shown the gain yet: on 21 machines none was slow, and on 2,000 the scheduler was saturated and the table came late. The reads' tail is
 0.6 s there, since workers take reads as fast as they end them. So nothing was added to spread the parts by speed. A forecast takes the scheduler
 about 6 ms at that size, once in 0.8 s, and twice as often while it helps. Nothing is added for each task or report.
 
