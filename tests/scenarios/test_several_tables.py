@@ -96,6 +96,38 @@ def test_partitions_that_could_not_all_wait_are_taken_in_batches():
     assert loads(play(work, 7, 40, parts=160, workers=4, spill_limit=MIB), 7, 40) < 10
 
 
+@pytest.mark.parametrize(("workers", "rare"), [(1, 1), (1, 20), (2, 100)])
+def test_endless_work_for_one_table_does_not_starve_another(workers, rare):
+    stage, ended = Stage(workers), []
+
+    def program(client):
+        tables = [client.task("table", size=120 * MIB) for _ in range(2)]
+        usual, other = yield from workloads.persist(client, tables)
+        parts = [client.task("part", size=PART) for _ in range(20)]
+        yield from workloads.persist(client, parts)
+
+        def submit(table, count):
+            tasks = [
+                client.task("score", [parts[at % 20], table], seconds=0.1) for at in range(count)
+            ]
+            client.submit(tasks, tasks)
+            return tasks
+
+        yield from client.wait(submit(other, 40))
+        pending, waiting = [submit(usual, 20) for _ in range(5)], []
+        for turn in range(20 * workers):  # 40 s
+            if turn == 3:
+                waiting = submit(other, rare)
+            yield from client.wait(pending.pop(0))
+            pending.append(submit(usual, 20))
+        stores = [each.machine.store for each in stage.workers.values()]
+        ended.extend(any(task.key in each.copies for each in stores) for task in waiting)
+        yield from client.wait([*waiting, *pending[-1]])
+
+    stage.play(program)
+    assert ended == [True] * rare
+
+
 def order_of(work, count, mib):
     """The keys of one worker's tasks, as they finish."""
     stage, keys = Stage(1), []

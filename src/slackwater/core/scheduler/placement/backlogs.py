@@ -64,7 +64,7 @@ class Backlogs(dict[Worker, Backlog]):
             shelf = self._shelves.get(worker) or self._shelves.setdefault(worker, Shelf(worker))
             shelf.note(tables)
             if shelf.is_crowded:
-                queue = self[worker].queues[share] = Grouped(share, shelf, queue)
+                queue = self[worker].queues[share] = Grouped(self._cluster, share, shelf, queue)
         queue.push(task, hurried)
 
     def queue(self, share: Share, worker: Worker) -> Queue:

@@ -2,9 +2,9 @@
 
 In key order, each partition would take every table in turn, and load it again. So a task whose
 table would push another out is *set aside*, and the worker goes on with the tables that it has.
-When it runs out of those tasks, or the partitions that wait take too much room, it *changes* to
-one more table, for all that has been set aside. Tables that fit leave the order as it is.
-See journal/several-tables.md.
+When it runs out of those tasks, or the partitions that wait take too much room, or later jobs have
+passed them for long, it *changes* to one more table, for all that has been set aside. Tables that
+fit leave the order as it is. See journal/several-tables.md.
 """
 
 from __future__ import annotations
@@ -13,9 +13,11 @@ from collections import Counter
 from collections.abc import Iterable
 from itertools import chain, islice
 
+from slackwater.config.limits import MIB
 from slackwater.core.scheduler.placement.queues import Queue, rank
 from slackwater.core.scheduler.placement.shares import Share
 from slackwater.core.scheduler.placement.tuning import LANE_INPUT, SAMPLE
+from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Result, Task, Worker
 
 LEAST_USES = 16  # of a table that is not hot
@@ -25,6 +27,8 @@ FITTING = 0.8  # of it, for tables that have not yet been seen to leave its memo
 # The partitions that wait may take this share of the room, with the largest set of tables; or at
 # least so much; or so many times the tables' size, within a share of the disk.
 WAITING, LEAST_WAITING, TIMES_TABLES, DISK_SHARE = 0.75, 0.1, 8, 0.25
+# Later jobs may pass a task for a second for each so many bytes of tables: ten times their loading.
+BYTES_A_SECOND_ASIDE = 25 * MIB
 
 Tables = tuple[Result, ...]
 
@@ -127,13 +131,18 @@ class Shelf:
 class Grouped(Queue):
     """One client's queue for a worker whose shelf is crowded."""
 
-    __slots__ = ("_aside", "_changed_until", "_head", "_is_full", "_kept", "_share", "shelf")
+    __slots__ = (
+        *("_aside", "_changed_until", "_cluster", "_head", "_is_full", "_kept", "_share"),
+        *("_since", "shelf"),
+    )
 
-    def __init__(self, share: Share, shelf: Shelf, plain: Queue | None) -> None:
+    def __init__(self, cluster: Cluster, share: Share, shelf: Shelf, plain: Queue | None) -> None:
         super().__init__(shelf.worker)
         self.shelf = shelf
+        self._cluster = cluster
         self._share = share
-        self._aside: dict[Tables, Queue] = {}
+        self._aside: dict[Tables, Queue] = {}  # the oldest first
+        self._since: dict[Tables, float] = {}
         self._kept = _Kept()
         self._is_full = False  # of partitions that wait
         self._changed_until = 0  # the last rank that the latest change was for
@@ -149,7 +158,9 @@ class Grouped(Queue):
     @property
     def would_change_early(self) -> bool:
         """Whether its first task needs another table, though more could still be set aside."""
-        return bool(self._aside) and not self._is_full and self._next_change() is not None
+        if not self._aside or self._is_full or self._next_change() is None:
+            return False
+        return self._overdue(super().first()) is None
 
     def __len__(self) -> int:
         return super().__len__() + sum(map(len, self._aside.values()))
@@ -181,12 +192,27 @@ class Grouped(Queue):
         for tables in list(self._aside) if self._share.has_priorities else ():
             self._take_back(tables)
         while (task := super().first()) is not None:
+            if (overdue := self._overdue(task)) is not None:
+                return overdue
             if self._is_full and rank(task) > self._changed_until and not self.is_first_hurried():
                 if (change := self._best_change()) is not None:
                     return change
             elif (self._head and self._head[0] is task) or not self._sets_aside(task):
                 return None
-        return self._best_change()
+        return self._overdue(None) or self._best_change()
+
+    def _overdue(self, head: Task | None) -> Tables | None:
+        """Those that have waited longest, if later jobs, which may never end, still pass them."""
+        if (tables := next(iter(self._aside), None)) is None:
+            return None
+        if self._cluster.now < self._since[tables] + self.shelf.size / BYTES_A_SECOND_ASIDE:
+            return None
+        if (task := self._aside[tables].first()) is None:
+            self._take_back(tables)
+            return None
+        passing = head or next(reversed(self.shelf.worker.assigned.values()), task)
+        is_later = rank(passing) > max(rank(task), self._changed_until)
+        return tables if is_later and passing.group.job is not task.group.job else None
 
     def _sets_aside(self, task: Task) -> bool:
         tables = tables_of(task)
@@ -197,6 +223,7 @@ class Grouped(Queue):
                 super().drop_first()
                 if tables not in self._aside:
                     self._aside[tables] = Queue(self.shelf.worker)
+                    self._since[tables] = self._cluster.now
                     self.shelf.note(tables)
                 self._aside[tables].push(task, False)
                 if self._kept.add(tables, parts):
@@ -231,6 +258,7 @@ class Grouped(Queue):
         for task in self._aside.pop(tables).tasks():
             self.push(task, False)
             self._changed_until = max(self._changed_until, rank(task))
+        del self._since[tables]
         self._kept.remove(tables)
         self._weigh()
 
