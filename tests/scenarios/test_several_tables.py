@@ -96,14 +96,17 @@ def test_partitions_that_could_not_all_wait_are_taken_in_batches():
     assert loads(play(work, 7, 40, parts=160, workers=4, spill_limit=MIB), 7, 40) < 10
 
 
-@pytest.mark.parametrize(("workers", "rare"), [(1, 1), (1, 20), (2, 100)])
-def test_endless_work_for_one_table_does_not_starve_another(workers, rare):
+@pytest.mark.parametrize(
+    ("workers", "rare", "size"), [(1, 1, PART), (1, 20, PART), (1, 100, 1000), (3, 100, 1000)]
+)
+def test_endless_work_for_one_table_does_not_starve_another(workers, rare, size):
+    """Many tasks with tiny parts wait in a lane, and the others in a worker's backlog."""
     stage, ended = Stage(workers), []
 
     def program(client):
         tables = [client.task("table", size=120 * MIB) for _ in range(2)]
         usual, other = yield from workloads.persist(client, tables)
-        parts = [client.task("part", size=PART) for _ in range(20)]
+        parts = [client.task("part", size=size) for _ in range(20)]
         yield from workloads.persist(client, parts)
 
         def submit(table, count):

@@ -27,8 +27,7 @@ FITTING = 0.8  # of it, for tables that have not yet been seen to leave its memo
 # The partitions that wait may take this share of the room, with the largest set of tables; or at
 # least so much; or so many times the tables' size, within a share of the disk.
 WAITING, LEAST_WAITING, TIMES_TABLES, DISK_SHARE = 0.75, 0.1, 8, 0.25
-# Later jobs may pass a task for a second for each so many bytes of tables: ten times their loading.
-BYTES_A_SECOND_ASIDE = 25 * MIB
+LEAST_PATIENCE, BYTES_A_SECOND = 5.0, 25 * MIB
 
 Tables = tuple[Result, ...]
 
@@ -38,6 +37,14 @@ def tables_of(task: Task) -> Tables:
     if task.degree > MOST_INPUTS:
         return ()
     return tuple([dep for dep in task.deps if dep.size >= LANE_INPUT and _is_shared(dep)])
+
+
+def patience(size: int) -> float:
+    """Seconds for which later jobs may pass a task, to spare loading tables of this size.
+
+    It is about ten times as long as the loading.
+    """
+    return max(size / BYTES_A_SECOND, LEAST_PATIENCE)
 
 
 def _is_shared(result: Result) -> bool:
@@ -205,7 +212,7 @@ class Grouped(Queue):
         """Those that have waited longest, if later jobs, which may never end, still pass them."""
         if (tables := next(iter(self._aside), None)) is None:
             return None
-        if self._cluster.now < self._since[tables] + self.shelf.size / BYTES_A_SECOND_ASIDE:
+        if self._cluster.now < self._since[tables] + patience(self.shelf.size):
             return None
         if (task := self._aside[tables].first()) is None:
             self._take_back(tables)

@@ -13,7 +13,7 @@ from slackwater.config.limits import LONGEST_RUN
 from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs
 from slackwater.core.scheduler.placement.constraints import avoids
 from slackwater.core.scheduler.placement.estimate import ending, missing_bytes
-from slackwater.core.scheduler.placement.grouping import Shelf
+from slackwater.core.scheduler.placement.grouping import Shelf, patience
 from slackwater.core.scheduler.placement.pacing import last_use
 from slackwater.core.scheduler.placement.queues import Queue, priority, rank
 from slackwater.core.scheduler.placement.shares import Share, Shares, UserShare
@@ -39,7 +39,7 @@ def hot_inputs(task: Task) -> tuple[Result, ...]:
 class Lane(Queue):
     """One client's tasks that take the same hot inputs."""
 
-    __slots__ = ("dealt", "hot", "served", "share")
+    __slots__ = ("dealt", "hot", "passed_at", "served", "share")
 
     def __init__(self, share: Share, hot: tuple[Result, ...]) -> None:
         super().__init__(None)
@@ -48,11 +48,15 @@ class Lane(Queue):
         # Runs are dealt in rounds, so that the last are equal and need no stealing. [nightly]
         self.dealt = 0  # tasks, in this round
         self.served = 0  # slots of the workers that took them
+        self.passed_at: float | None = None  # first by a later job, since a worker took from it
 
     def foreseen(self, head: Task) -> int:
         """The tasks of this round and all later ones."""
         unsent = max(head.group.job.declared - head.group.job.received, 0)
         return self.dealt + len(self) + unsent // TASKS_A_ROOT
+
+
+Choice = tuple[Lane, Task]  # with its first
 
 
 class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
@@ -131,7 +135,7 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         self.take_run(choice[0], shelf.worker)
         return True
 
-    def choose(self, share: Share, worker: Worker) -> tuple[Lane, Task] | None:
+    def choose(self, share: Share, worker: Worker) -> Choice | None:
         """The earliest lane whose inputs are here, or else the one that is shortest of workers."""
         heads = []
         for lane in self._compared(share, worker):
@@ -146,8 +150,18 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         heads = [each for each in heads if self.is_worth_joining(each[0], worker)]
         for lane, head in heads:
             if all(each.key in worker.held and each.key not in worker.on_disk for each in lane.hot):
-                return lane, head
-        return max(heads, key=lambda each: _want_of_workers(each[0], worker), default=None)
+                return self._unless_overdue((lane, head), heads[0])
+        best = max(heads, key=lambda each: _want_of_workers(each[0], worker), default=None)
+        return best and self._unless_overdue(best, heads[0])
+
+    def _unless_overdue(self, best: Choice, earliest: Choice) -> Choice:
+        """Later jobs may never end, so they pass a lane that nobody serves only for a while."""
+        lane, now = earliest[0], self._cluster.now
+        if best[1].group.job is earliest[1].group.job:
+            return best
+        lane.passed_at = now if lane.passed_at is None else lane.passed_at
+        size = sum(each.size for each in {*lane.hot, *best[0].hot})
+        return earliest if now > lane.passed_at + patience(size) else best
 
     def _compared(self, share: Share, worker: Worker) -> list[Lane]:
         """The first lanes. If they are long enough to pay for a search, also the nearest others."""
@@ -209,6 +223,7 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
     def take_run(self, lane: Lane, worker: Worker) -> None:
         """Moves a worker's part of a lane, from its front, to that worker's backlog."""
         cluster, share, turns = self._cluster, lane.share, self._turns
+        lane.passed_at = None
         if (head := lane.first()) is not None and (group := group_made(head)):
             if worker in self._backlogs.idle and self._teams.is_behind(worker, head, share):
                 del self._backlogs.idle[worker]  # for this turn, so that the next is offered it
