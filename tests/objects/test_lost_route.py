@@ -1,7 +1,9 @@
 """One machine has no route to the bucket."""
 
+import contextlib
 import os
 import socket
+import urllib.request
 
 import dask.dataframe as dd
 import pandas as pd
@@ -101,3 +103,24 @@ def test_a_task_whose_packets_are_dropped_does_not_wait_for_its_timeout(routed, 
     frame.to_parquet("s3://bucket/parquet", storage_options=options)
     written = dd.read_parquet("s3://bucket/parquet", storage_options=options)
     assert sorted(written.n.compute(scheduler="sync")) == list(range(8))
+
+
+def test_no_other_failure_after_a_connection_moves_a_task(routed):
+    client, _, closed = routed
+
+    def take_from(address):
+        with socket.create_connection(address) as feed:
+            raise TimeoutError(f"no more after {feed.recv(1)}")
+
+    def go_on_without_a_cache():
+        with contextlib.suppress(OSError):
+            urllib.request.urlopen(closed)
+        raise FileNotFoundError(os.environ["AWS_ENDPOINT_URL"])
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        taking = client.submit(take_from, server.getsockname(), **ON_THE_CUT)
+        reader, _ = server.accept()
+    with reader:
+        reader.send(b"1")
+        assert str(taking.exception(120)) == "no more after b'1'"
+    assert str(client.submit(go_on_without_a_cache, **ON_THE_CUT).exception(120)) == closed

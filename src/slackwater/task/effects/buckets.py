@@ -5,6 +5,7 @@ A replay's uploads are left out. A second run is stopped before any other change
 
 from __future__ import annotations
 
+import errno
 import os
 import sys
 from collections.abc import Callable
@@ -35,9 +36,9 @@ Use = Callable[[Any, str], None]  # given one of Arrow's S3 file systems, and a 
 def is_out_of_reach(error: BaseException) -> bool:
     """Whether it comes of a connection that could not be made, or of a request to which botocore
     got no answer, and the task has sent nothing to any other port."""
-    if (page := writes.page) is None:
+    if (page := writes.page) is None or page.dialled < 0:  # it may have taken a feed's records
         return False
-    if page.dialled and any(isinstance(each, OSError) for each in exception_chain(error)):
+    if page.dialled and any(map(_may_be_of_connecting, exception_chain(error))):
         return page.sent_to in (0, page.dialled)
     if (errors := sys.modules.get("botocore.exceptions")) is None:
         return False
@@ -48,6 +49,13 @@ def is_out_of_reach(error: BaseException) -> bool:
     urls = (urlsplit(str(each.kwargs.get("endpoint_url", ""))) for each in failed)
     ports = {0, *(each.port or (80 if each.scheme == "http" else 443) for each in urls)}
     return bool(failed) and page.sent_to in ports
+
+
+def _may_be_of_connecting(error: BaseException) -> bool:
+    """Arrow raises a plain OSError, with no number."""
+    if type(error) is OSError:
+        return error.errno in (None, errno.EHOSTUNREACH, errno.ENETUNREACH)
+    return isinstance(error, ConnectionError | TimeoutError)
 
 
 class Buckets:
