@@ -41,6 +41,7 @@ from faults.record import Injected, Load, Outcome, Record, Violation
 from faults.router import ISOLATED
 from faults.standbys import StandbyCluster
 from faults.tap import read_tap
+from slackwater.core.scheduler.workers.verdicts import SICK
 from slackwater.deploy.machine import raise_file_limit
 
 DIAL_SECONDS = 15.0  # from the end of an outage until every worker must be back
@@ -48,7 +49,7 @@ REDIAL_SECONDS = 4.0  # of that, which count towards a worker's absence
 LONG_ABSENCE_SECONDS = 30.0
 HANG_SECONDS = 60.0
 TIDY_SECONDS = 15.0
-SHUNNED_SECONDS = 30.0  # for which a worker that nobody could read from gets no work
+SHUNNED_SECONDS = 30.0  # for which a worker that is sick, or can't be read from, gets no work
 SWEEP_SECONDS = 60.0  # between the scheduler's searches for uploads that a crash orphaned
 
 
@@ -261,8 +262,11 @@ async def _await_tidy(cluster: Cluster) -> None:
         deadline += SWEEP_SECONDS
     if kinds.intersection(("drop-packets", "part-peers")):
         deadline += SHUNNED_SECONDS
+    excused_until = time.monotonic() + SHUNNED_SECONDS if kinds else -inf
     while True:
         status = await cluster.observer.ask("status")
+        if any(each["paused"].startswith(SICK) for each in status["workers"]):
+            deadline = max(deadline, excused_until + TIDY_SECONDS)
         left = {
             "tasks": status["tasks"],
             "results": sum(w["results"] for w in status["workers"]),

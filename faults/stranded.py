@@ -11,7 +11,7 @@ from faults.record import Injected, Link, Record, Said
 from slackwater.config.limits import INLINE_BYTES
 from slackwater.protocol import clients, workers
 
-SICK_DISK = 16  # times as slow as most, by the rates that workers report
+SICK_DISK = SICK_LINK = 16  # times as slow as most, by the rates that workers report
 STRANDED_SECONDS = 5.0  # that it would take to get what is there
 LAPSE_SECONDS = 120.0  # for which a disk's rate stands if no later use shows otherwise
 RECENT_SECONDS = 4.0  # 5 in the docs, less a report's and a review's delay in dating a rate
@@ -19,6 +19,8 @@ OVERDUE = 4.0  # 5 s in the docs, less a task's way to its worker
 QUEUED_SECONDS = 10.0  # from the decision until the task is sent
 UNSEEN_SECONDS = 2.0  # from a verdict until `status` has been read
 STARVED_SECONDS = 7.0  # 8 in the docs, less the count in which the fault began
+TIMED_SECONDS = 1.0  # likewise 2, if its own fetches show it
+CUTS = "cut-peers", "part-peers"
 MISMEASURED = 2  # times by which a machine may send less than its fault allows
 
 
@@ -42,19 +44,20 @@ class Stranded:
         self._held = defaultdict[Link, set[int]](set)
         self._on_disk = defaultdict[Link, set[int]](set)
         self._rates: dict[Link, float] = {}
+        self._link_rates: dict[Link, float] = {}
         self._measured: dict[Link, float] = {}  # when each rate last changed
         # When each machine last met a rule: for a disk, for its link or disk in an exchange.
         self._sick_disk = defaultdict[str, float](lambda: -math.inf)
         self._held_up = defaultdict[str, float](lambda: -math.inf)
-        self._given_up = defaultdict[str, float](lambda: -math.inf)  # and for all that it holds
+        self._awaited: dict[str, tuple[float, float]] = {}  # when its fault began, and when it was
         self._fetching: dict[tuple[Link, int], str] = {}  # from which machine
         self._timed_sick = defaultdict[str, float](lambda: -math.inf)  # however little is on it
         self._sent = defaultdict[Link, set[int]](set)  # its unfinished tasks
         self._busy_since: dict[Link, float] = {}
-        self._remaking: set[int] = set()
+        self._remaking: dict[int, Link] = {}  # for its copy there
         self._unexplained: set[int] = set()  # made again, and not yet for a stranded result
         self._overdue: dict[int, float] = {}  # when a task that had long waited for it was recalled
-        self._remade: set[tuple[str, int]] = set()  # by each scheduler
+        self._remade: set[tuple[Link, int]] = set()  # once for each holder
 
     def stored(self, link: Link, result: workers.Held | workers.Done | workers.Fetched) -> None:
         self._held[link].add(key := result.key)
@@ -63,8 +66,7 @@ class Stranded:
         if isinstance(result, workers.Held) and result.on_disk:
             self._on_disk[link].add(key)
         if isinstance(result, workers.Done) and key in self._remaking:
-            self._remaking.remove(key)
-            self._remade.add((link.scheduler, key))
+            self._remade.add((self._remaking.pop(key), key))
         elif isinstance(result, workers.Done) and key in self._sizes:
             self._unexplained.add(key)
         if not isinstance(result, workers.Fetched):
@@ -95,6 +97,7 @@ class Stranded:
                 self._on_disk[link].difference_update(message.loaded)
                 self._judge_disk(link, said.at)
             case workers.Health():
+                self._link_rates[link] = message.network_rate
                 if message.disk_rate != self._rates.get(link, 0.0):
                     self._rates[link], self._measured[link] = message.disk_rate, said.at
                 for each in self._rates:  # it may be another's rate that shows one to be slow
@@ -122,14 +125,13 @@ class Stranded:
         by_exchange = self._held_up[host] > lately and any(
             each in self._blocks or each in on_disk for each in _reach(key, self._users)
         )
-        by_verdict = self._given_up[host] > lately
-        if (
-            not (by_disk or by_exchange or by_verdict)
-            or (order.link.scheduler, key) in self._remade
-        ):
+        began, awaited = self._awaited.get(host, (math.inf, -math.inf))
+        proof = TIMED_SECONDS if self._fetches_slowly(host) else STARVED_SECONDS
+        by_verdict = awaited > lately and order.at >= began + proof
+        if not (by_disk or by_exchange or by_verdict) or (holder, key) in self._remade:
             return False
         if key not in self._remaking:  # a task may be sent to one worker after another
-            self._remaking.add(key)
+            self._remaking[key] = holder
             self._allow(key)
             self._record.exercised["results remade for a slow machine"] += 1
         return True
@@ -172,8 +174,8 @@ class Stranded:
     def _judge_sender(self, host: str, now: float) -> None:
         for each in self._faults(host, ["slow-disk", "slow-link"], now):
             held = MISMEASURED * self._bytes(self._on(host, self._held, now))
-            if now >= each.began + STARVED_SECONDS and held > STRANDED_SECONDS * each.fault.rate:
-                self._given_up[host] = now
+            if held > STRANDED_SECONDS * each.fault.rate:
+                self._awaited[host] = each.began, now
             if self._timed_sick[host] <= now - QUEUED_SECONDS:
                 continue
             keys = self._on(host, self._held, now) & self._blocks
@@ -182,17 +184,26 @@ class Stranded:
             if MISMEASURED * self._bytes(keys) > STRANDED_SECONDS * each.fault.rate:
                 self._held_up[host] = now
 
+    def _fetches_slowly(self, host: str) -> bool:
+        rates = defaultdict[str, list[float]](list)
+        for link, rate in self._link_rates.items():
+            if rate:
+                rates[self._hosts.get(link.peer, "")].append(rate)
+        usual = median_high([median(each) for each in rates.values()] or [0.0])
+        return SICK_LINK * min(rates[host], default=math.inf) <= usual
+
     def _judge_relayed(self, hosts: set[str], now: float) -> None:
-        cuts = (each for each in self._record.injected if each.fault.kind == "cut-peers")
-        if any(each.began + STARVED_SECONDS <= now < each.ended + QUEUED_SECONDS for each in cuts):
-            self._given_up |= dict.fromkeys(hosts, now)
+        for each in self._record.injected:
+            if each.fault.kind in CUTS and each.began < now < each.ended + QUEUED_SECONDS:
+                self._awaited |= dict.fromkeys(hosts, (each.began, now))
 
     def _faults(
         self, host: str, kinds: list[str], now: float, lapse: float = 0.0
     ) -> Iterator[Injected]:
         for each in self._record.injected:
             is_there = each.fault.kind in kinds and self._hosts[each.fault.victim] == host
-            if is_there and each.began < now < each.ended + lapse:
+            ended = each.ended if each.fault.manner == "recovering" else math.inf
+            if is_there and each.began < now < ended + lapse:
                 yield each
 
     def _on(self, host: str, keys: dict[Link, set[int]], now: float) -> set[int]:

@@ -292,9 +292,11 @@ def test_a_slow_disk_is_no_excuse_once_a_result_is_no_longer_stranded(since):
         ({"awaited": "host-b:1"}, False),
         ({"rate": 25}, False),
         ({"at": 20}, False),  # it has recovered
-        ({"at": 6}, False),  # a healthy machine may be swamped for as long
-        ({"at": 6, "kind": "slow-disk"}, False),
+        ({"at": 4}, False),  # a healthy machine may be swamped for as long
+        ({"at": 4, "kind": "slow-disk"}, False),
         ({"at": 0, "kind": "slow-disk", "timed": True}, True),
+        ({"at": 1, "fetches": 3}, True),
+        ({"at": 1, "fetches": 20}, False),
         ({"after": 11}, False),
         ({"sections": []}, True),
         ({"at": 0, "kind": "slow-disk", "timed": True, "sections": []}, False),  # so it is no block
@@ -306,6 +308,8 @@ def test_what_holds_up_others_may_be_run_again(change, is_allowed):
     story.client.said[-1].message.tasks[0].sections = change.get("sections", [0])
     if change.get("timed"):
         story.measures(3)
+    for link, rate in ((story.a, change["fetches"]), (story.b, 300)) if "fetches" in change else ():
+        story.say(link, workers.Health(network_rate=rate * MIB))
     story.now += change.get("at", 18) - story.now * ("timed" not in change) + 0.5
     story.say(story.b, workers.Awaited([change.get("awaited", "host-a:1")], []))
     story.remakes(change.get("after", 2))
