@@ -55,14 +55,31 @@ Simulated seconds of two shuffles of 9 GiB on 10 machines of 2 workers, with the
 
 ## What real machines showed
 
+Seconds of the two shuffles on 20 machines, one run each. The later runs had other gains too.
+
+| Fault | With the first verdict | Later |
+|---|--:|--:|
+| None | 62.9 | 49.1 |
+| A link of 50 Mbit/s | 125.0 | 56.2 |
+| Cut from most peers | 74.8 | |
+| Its workers are killed every 10 s | 80.2 | |
+| It is stopped for 95% of each second | 87.0 | 75.8 |
+| Its packets to the bucket are dropped | 160.9 | 67.9 |
+
+In the later clean run, no account passed 0.5 s of the 8 that a verdict takes.
+
 - [Results were moved to the sick machine](bugs/results-moved-behind-a-slow-link.md), as it was idle.
   Placement spares a slow link within 2 s, so its account was never charged enough, and faded.
 - A healthy machine's disk was timed at a sixteenth of the usual rate, though it kept pace with the
   others. That alone had 773 tasks run again. It must now also send slowly.
+- A crawling machine got no verdict, as it sends plenty whenever it runs. A worker now says when it has
+  stood still, and waits for it then count in full.
+- On 2,000 workers the count took 4% of a saturated scheduler. It now comes every 2 s there.
 
 ## What it costs
 
 - A sickness costs about 10 s of the whole fleet once, and about 3 s for each relapse.
+- A task whose request was acknowledged before its route went waits for its library's read timeout.
 - A machine that has recovered stays out for the rest of its time, at most an eighth of the fleet.
 - `Reachability` stays, for one worker that nobody can read from, and for clusters of one or two
   machines. So do the measures of `speeds.py`, which only move work, and the rescue of single inputs
