@@ -7,6 +7,7 @@ import pytest
 from slackwater.runtime.worker import hindrances
 from slackwater.runtime.worker.sightings import Running
 from slackwater.system.cores import thread_times
+from slackwater.system.gate_page import Page
 
 
 def measured(monkeypatch, steps):
@@ -40,3 +41,8 @@ def test_a_task_is_starved_only_if_none_of_its_threads_gets_a_core(monkeypatch, 
 def test_the_kernel_tells_each_threads_times():
     ran, waited = thread_times(os.getpid())[os.getpid()]
     assert 0 < ran < 1e5 and waited >= 0
+
+
+@pytest.mark.parametrize(("dialled", "may_have"), [(0, False), (443, False), (-1, True)])
+def test_a_connection_that_no_hook_reads_counts_though_nothing_is_sent(dialled, may_have):
+    assert hindrances.may_have_commanded(Page(dialled=dialled)) == may_have

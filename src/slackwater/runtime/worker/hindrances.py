@@ -65,9 +65,11 @@ class Hindrances:
 
 
 def may_have_commanded(page: Page) -> bool:
-    """Whether a task has sent on a socket that no hook reads, or has changed too much to tell."""
+    """Whether a task has used a connection that no hook reads, if only to take a feed's records,
+    or has changed too much to tell."""
     changed = page.changed
-    return changed.size > len(changed.text) or (changed.size > 0 and _SENT in changed.listed())
+    is_unknown = page.dialled < 0 or changed.size > len(changed.text)
+    return is_unknown or (changed.size > 0 and _SENT in changed.listed())
 
 
 def _starved(

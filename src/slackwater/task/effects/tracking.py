@@ -174,7 +174,8 @@ class Effects:
         """See `Done.wrote`. Set-up's programs and requests are taken to clear nothing, and what it
         has cleared takes the place of additions."""
         page, changed = self._allowance.page, self._allowance.page.changed
-        if not (changed.size or page.effects):
+        may_have_taken = page.dialled < 0 and not sets_up  # records from a feed, with nothing sent
+        if not (changed.size or page.effects or may_have_taken):
             return b""
         listed, is_cut = dict.fromkeys(changed.listed()), changed.size > len(changed.text)
         changed.size = 0
@@ -186,7 +187,7 @@ class Effects:
             names = list(filter(self._is_in_cache, names))
         if sets_up:
             return _packed([*names, *databases], [*map(addition, sorted(signed[CLEARED]))], is_cut)
-        added = signed[ADDED].copy()
+        added = signed[ADDED] | ({b""} if may_have_taken else set())
         if signed[ALTERED]:  # what it has read first may have been carried over
             added |= signed[ALTERED].intersection(page.read.listed())
         added.update(databases if page.effects else ())
