@@ -14,10 +14,10 @@ from slackwater.config.limits import HOLD_SECONDS, MIB
 from slackwater.core.worker.events import SlotDied
 from slackwater.protocol import slots as link
 from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.changes import addition
 from slackwater.protocol.libraries import Import
 from slackwater.protocol.live import Loaded
 from slackwater.protocol.memory import Allow, Holding, NeedMemory, Recount, Stage, ToGate
-from slackwater.protocol.tasks import addition
 
 if TYPE_CHECKING:
     from simulator.worker import Worker

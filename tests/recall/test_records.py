@@ -9,8 +9,9 @@ from slackwater.core.scheduler.recall import heritage
 from slackwater.protocol import clients, recall, workers
 from slackwater.protocol import scripts as steps
 from slackwater.protocol.base import TASK_TICKET, basis_of
+from slackwater.protocol.changes import path_digest
 from slackwater.protocol.recall import FOUND, NAME, NAMED, Finding
-from slackwater.protocol.tasks import Acted, Done, path_digest
+from slackwater.protocol.tasks import Acted, Done
 from tests.core.desk import Desk, FollowedDesk
 from tests.core.test_rights import ANN, BOB, people
 from tests.core.test_submitted_scripts import RUNNER, begun, crash, do, submitted

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from slackwater.protocol.tasks import OBJECTS
+from slackwater.protocol.changes import OBJECTS
 from slackwater.runtime.worker.unanswered import Dialling, Watched
 from slackwater.system.gate_page import Page
 

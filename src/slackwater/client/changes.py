@@ -25,7 +25,7 @@ from slackwater.client.errors import ClusterError
 from slackwater.protocol import recall
 from slackwater.protocol import scripts as steps
 from slackwater.protocol.base import session_of
-from slackwater.protocol.tasks import (
+from slackwater.protocol.changes import (
     ANY_DRAWN,
     OBJECTS,
     SERVERS,

@@ -139,3 +139,12 @@ class Rejected(Message):
 
     reason: str
     final: bool = True  # or else the peer should try again
+
+
+def same_numbers(step: str, earlier: str) -> str:
+    """What a user is told when two steps have one mark."""
+    return (
+        f"{step} drew the same random numbers as {earlier}, because they share a generator and "
+        "each task gets a copy of it. Give each its own, as from rng.spawn(n), or a seed. "
+        "If they should draw the same, use copy.deepcopy(rng) in the task"
+    )

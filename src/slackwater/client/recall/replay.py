@@ -24,10 +24,10 @@ from slackwater.client.recall.resuming import Resuming
 from slackwater.client.recall.values import look_at
 from slackwater.client.session.state import Session
 from slackwater.dask_compat.diverting import divert
+from slackwater.protocol.changes import path_digest, shared
 from slackwater.protocol.clients import Submit
 from slackwater.protocol.recall import MOST_RECORDED, AtRisk, Changed, Changers, Earlier, Past
 from slackwater.protocol.scripts import CHANGES_VARIABLE, REPLAY_VARIABLE, CannotResume
-from slackwater.protocol.tasks import path_digest, shared
 from slackwater.system.changes import GIVE_UP, REMOVED, SUBMITTED, SUBMITTING, UNCLEAR, tell_driver
 from slackwater.system.imports import after_import
 from slackwater.system.portable import after_fork

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
-from slackwater.protocol.tasks import OBJECTS
+from slackwater.protocol.changes import OBJECTS
 from slackwater.protocol.workers import Unanswered
 from slackwater.system.gate_page import Page
 from slackwater.system.writes import SIGNS

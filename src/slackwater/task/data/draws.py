@@ -11,8 +11,7 @@ from typing import Any
 
 from xxhash import xxh3_64_intdigest
 
-from slackwater.protocol.base import as_checksum
-from slackwater.protocol.tasks import same_numbers
+from slackwater.protocol.base import as_checksum, same_numbers
 from slackwater.serialization import generators
 from slackwater.task import worker
 

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from functools import partial, wraps
 from typing import TYPE_CHECKING, Any
 
-from slackwater.protocol.tasks import OBJECTS
+from slackwater.protocol.changes import OBJECTS
 from slackwater.serialization import exception_chain
 from slackwater.system import sources, writes
 from slackwater.system.imports import after_import

@@ -12,7 +12,7 @@ from contextlib import closing
 from functools import partial, wraps
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from slackwater.protocol.tasks import SERVERS, table
+from slackwater.protocol.changes import SERVERS, table
 from slackwater.system import writes
 from slackwater.system.imports import after_import
 from slackwater.task.plugins import claims

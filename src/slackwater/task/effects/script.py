@@ -10,8 +10,8 @@ from types import SimpleNamespace
 from typing import Any
 from urllib.parse import urlsplit
 
+from slackwater.protocol.changes import SERVERS, service, table
 from slackwater.protocol.scripts import CHANGES_VARIABLE, REPLAY_VARIABLE
-from slackwater.protocol.tasks import SERVERS, service, table
 from slackwater.system import writes
 from slackwater.system.changes import EMPTYING, REMOVED, UNCLEAR, WRITTEN, log_write, tell_driver
 from slackwater.system.imports import after_import

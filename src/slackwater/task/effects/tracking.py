@@ -26,8 +26,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 from slackwater.protocol.base import REPLAYS, Fence
-from slackwater.protocol.slots import stand_ins_of
-from slackwater.protocol.tasks import (
+from slackwater.protocol.changes import (
     ANY_DRAWN,
     MOST_WROTE,
     SERVERS,
@@ -38,6 +37,7 @@ from slackwater.protocol.tasks import (
     taken_from,
     with_folders,
 )
+from slackwater.protocol.slots import stand_ins_of
 from slackwater.system import listings, writes
 from slackwater.system.gate_page import GATE_VARIABLE
 from slackwater.system.imports import after_import

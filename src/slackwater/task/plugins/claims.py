@@ -18,7 +18,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
-from slackwater.protocol.tasks import digests_in, path_digest
+from slackwater.protocol.changes import digests_in, path_digest
 from slackwater.system import writes
 from slackwater.system.gate_page import Page
 from slackwater.system.imports import after_import

@@ -2,11 +2,11 @@
 
 from __future__ import annotations
 
+import _socket  # `socket` would add 0.2 MiB to every task process
 import contextlib
 import ctypes
 import fcntl
 import os
-import socket
 import stat
 from collections import defaultdict
 from typing import Any
@@ -47,10 +47,13 @@ def connections() -> set[int]:
         if stat.S_ISFIFO(status.st_mode):
             pipes[status.st_ino][descriptor] = flags & os.O_ACCMODE
         elif stat.S_ISSOCK(status.st_mode):
-            with contextlib.suppress(OSError), socket.socket(fileno=os.dup(descriptor)) as peer:
+            with (
+                contextlib.suppress(OSError),
+                contextlib.closing(_socket.socket(fileno=os.dup(descriptor))) as peer,
+            ):
                 # Under a default timeout, making that object has changed the flags.
                 fcntl.fcntl(descriptor, fcntl.F_SETFL, flags)
-                if peer.type == socket.SOCK_STREAM and peer.getpeername():
+                if peer.type == _socket.SOCK_STREAM and peer.getpeername():
                     found.add(descriptor)
     return found.union(*(ends for ends in pipes.values() if len(set(ends.values())) == 1))
 
@@ -64,9 +67,9 @@ def disconnect(descriptors: set[int]) -> None:
     """Makes connections look closed by their servers, in this process only."""
     global _closings
     _closings += bool(descriptors)
-    ours, theirs = socket.socketpair()
+    ours, theirs = _socket.socketpair()
     theirs.close()
-    with ours:
+    with contextlib.closing(ours):
         for descriptor in descriptors:
             os.dup2(ours.fileno(), descriptor, inheritable=False)
 

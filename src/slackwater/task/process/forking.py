@@ -2,12 +2,12 @@
 
 from __future__ import annotations
 
+import _socket  # `socket` would add 0.2 MiB to every task process
 import contextlib
 import ctypes
 import gc
 import os
 import re
-import socket
 import sys
 import threading
 import time
@@ -35,7 +35,7 @@ def fork(address: bytes, link: int, arena: int) -> bool:
     It is forked twice, so that the worker adopts it and learns how it ends.
     """
     worker = os.getppid()
-    with socket.socket(socket.AF_UNIX) as new_link:
+    with contextlib.closing(_socket.socket(_socket.AF_UNIX)) as new_link:
         new_link.setblocking(True)  # whatever default timeout user code has set
         try:
             new_link.connect(address)

@@ -19,9 +19,9 @@ from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import first_intent
 from slackwater.core.state.records import RUNNING, Attempt, Job, Result, Session, Task, Worker
 from slackwater.protocol.base import Ping, session_of
+from slackwater.protocol.changes import path_digest
 from slackwater.protocol.intents import Intent, IntentRecorded
 from slackwater.protocol.questions import WritersEnded
-from slackwater.protocol.tasks import path_digest
 
 MOST_NAMED = 4  # in an answer
 MOST_REMEMBERED = 4096  # of the writes that have run inside tasks

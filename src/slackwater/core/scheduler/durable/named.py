@@ -11,9 +11,9 @@ from slackwater.core.scheduler.durable.holds import Holds
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.state.records import Batch, Job, Result, Task
 from slackwater.core.state.stored import Shelf, StoredCache
+from slackwater.protocol.changes import UNSEEN_FILES
 from slackwater.protocol.clients import Submit
 from slackwater.protocol.recall import FORM_BYTES, NAMED
-from slackwater.protocol.tasks import UNSEEN_FILES
 
 BATCH_COST, JOB_COST = 20, 500  # in tasks, for the memory that their records take
 

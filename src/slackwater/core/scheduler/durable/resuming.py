@@ -11,8 +11,8 @@ from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Task
 from slackwater.core.state.stored import Shelf
 from slackwater.protocol.base import Cause
+from slackwater.protocol.changes import addition, additions_in, digests_in, reaches
 from slackwater.protocol.scripts import MOST_CHANGED
-from slackwater.protocol.tasks import addition, additions_in, digests_in, reaches
 
 _MEANWHILE = "it had changed files or objects that its tasks may have been writing"
 

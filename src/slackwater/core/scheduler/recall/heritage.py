@@ -19,9 +19,15 @@ from slackwater.core.state.facts import Trace
 from slackwater.core.state.records import RUNNING, Result, Session, Task
 from slackwater.core.state.specs import Specs
 from slackwater.protocol.base import Cause, session_of
+from slackwater.protocol.changes import (
+    addition,
+    additions_in,
+    before_additions,
+    digests_in,
+    reaches,
+)
 from slackwater.protocol.clients import Submit
 from slackwater.protocol.recall import FORM_BYTES, MOST_RECORDED, Changed, Finding, Past
-from slackwater.protocol.tasks import addition, additions_in, before_additions, digests_in, reaches
 
 MOST_SAVED, LEAST_SAVED = 256 * MIB, 64 * KIB  # of what one fetches, in all and each
 # For which a task that was running when its script was lost may go on, before the next run begins.

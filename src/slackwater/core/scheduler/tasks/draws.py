@@ -11,8 +11,7 @@ from slackwater.core.state.facts import Fact, Facts
 from slackwater.core.state.records import Task
 from slackwater.core.state.stored import Shelf
 from slackwater.core.state.users import number_of
-from slackwater.protocol.base import Cause, Failure, session_of
-from slackwater.protocol.tasks import same_numbers
+from slackwater.protocol.base import Cause, Failure, same_numbers, session_of
 from slackwater.protocol.workers import Drawn
 
 MOST_REMEMBERED = 65_536

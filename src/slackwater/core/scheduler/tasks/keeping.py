@@ -20,14 +20,8 @@ from slackwater.core.scheduler.tasks.traces import elders, fenced_submitter
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts, Trace
 from slackwater.core.state.records import RUNNING, Result, Session, Task
-from slackwater.protocol.tasks import (
-    MOST_WROTE,
-    UNSEEN_FILES,
-    ChildActed,
-    Done,
-    Erred,
-    addition,
-)
+from slackwater.protocol.changes import MOST_WROTE, UNSEEN_FILES, addition
+from slackwater.protocol.tasks import ChildActed, Done, Erred
 
 _COMMAND = addition()
 _ANYTHING = UNSEEN_FILES + addition()
