@@ -149,3 +149,15 @@ def test_links_are_opened_ahead_once_and_past_a_partner_that_has_gone():
         gathering._pool.close()
 
     run(main, 5)
+
+
+def test_a_late_answer_to_an_earlier_process_is_not_taken_for_ones_own():
+    async def main():
+        sent = asyncio.Queue()
+        boxes = [post.PostBox(sent.put_nowait) for _ in range(2)]
+        _, later = (asyncio.create_task(each.get("a:1", [], 9, 0)) for each in boxes)
+        for data in b"stale", b"own":
+            boxes[1].answered(Posted("a:1", (await sent.get()).number, data))
+        assert await later == b"own"
+
+    asyncio.run(main())

@@ -14,6 +14,7 @@ from msgspec.msgpack import Decoder
 from xxhash import xxh3_64_intdigest
 
 from slackwater.config.limits import KIB, MIB, STALL_SECONDS
+from slackwater.core.replicas.tuning import TREE_BYTES
 from slackwater.core.worker.effects import Busy, Copy, Send
 from slackwater.core.worker.events import Doubted, Event, Lagging, Received, Requested, Sent
 from slackwater.net.blobs import REQUEST_BYTES, receive_result, send_slowly
@@ -46,6 +47,7 @@ from slackwater.runtime.worker.transfer.shuffle import count_at_once
 PEERS_AT_ONCE = 8
 # A fetch of so few bytes waits for round trips, not for bandwidth: journal/many-small-inputs.md.
 TINY_BYTES = 64 * KIB
+SMALL_COPY_SECONDS = 1.0  # for a link to its sender to open, in a broadcast
 MOST_LINKS = 4  # to one peer, as a busy one takes several turns of its loop for each result
 IDLE_LINKS = 24
 BATCH_RESULTS = 64
@@ -257,7 +259,9 @@ class Peers:
             return False
         reused, began, had = False, time.monotonic(), arrival.arrived
         try:
-            async with self._pool.channel(address or self._schedulers.leader, fresh=fresh) as link:
+            async with contextlib.AsyncExitStack() as stack:
+                if (link := await self._link_to_sender(stack, arrival, address, fresh)) is None:
+                    return await self._receive(arrival, "")
                 reused, link.threads, worth = link.reused, self._threads, self._worth(link)
                 intact = await (arrival.follow(link, worth) if address else arrival.get(link))
         except ConnectionError:
@@ -267,6 +271,19 @@ class Peers:
         if intact and not arrival.waited:
             self._rates[link.encrypted].add(arrival.arrived - had, time.monotonic() - began)
         return intact
+
+    async def _link_to_sender(
+        self, stack: contextlib.AsyncExitStack, arrival: Arrival, address: str, fresh: bool
+    ) -> Channel | None:
+        """None if the scheduler had better be asked: a small result is not worth a long wait."""
+        opening = self._pool.channel(address or self._schedulers.leader, fresh=fresh)
+        if not address or arrival.copy.size >= TREE_BYTES:
+            return await stack.enter_async_context(opening)
+        if not self._routes.detours.has(address):
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(SMALL_COPY_SECONDS):
+                    return await stack.enter_async_context(opening)
+        return None
 
     def _worth(self, channel: Channel) -> float:
         """Of a byte less from another machine, once that link has been measured."""

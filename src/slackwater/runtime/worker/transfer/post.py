@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import secrets
 import time
 from collections.abc import Callable
 from itertools import count
@@ -21,7 +22,8 @@ class PostBox:
     def __init__(self, send: Callable[[GetByPost], None]) -> None:
         self._send = send
         self._window = Allowance(WINDOW_BYTES)
-        self._numbers = count()
+        # Not from 0, or a late answer to an earlier process at this address could pass for its own.
+        self._numbers = count(secrets.randbits(62))
         self._awaited: dict[tuple[str, int], asyncio.Future[Posted]] = {}
         self._heard = self._rests_until = 0.0
 
