@@ -242,6 +242,30 @@ def test_a_client_is_told_that_anothers_restart_has_renewed_a_module_of_both(des
         assert other.submit(module.rate, 2).result() == 122
 
 
+@pytest.mark.parametrize("is_first", [False, True])
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_restart_and_run_heed_a_module_that_no_edition_names(desk, is_edited, is_first):  # noqa: F811
+    def call(backwards, function):
+        return getattr(importlib.import_module(backwards[::-1]), function)(0)
+
+    name = desk.module(STATEFUL.format(1)).__name__[::-1]
+    own = desk.module(STATEFUL.format(1), "old_rates_b")
+    desk.client.run(own.load)
+    if not is_first:
+        desk.client.run(call, name, "rate")
+    with desk.fleet.client() as other:
+        other.run(call, name, "load")
+        desk.module(STATEFUL.format(22), "old_rates" if is_edited else "old_rates_b")
+        desk.client.restart()
+        desk.client.run(own.load)
+        rate = other.submit(call, name, "rate")
+        if is_edited:
+            assert "Call client.run again" in str(rate.exception())
+            assert desk.client.submit(call, name, "rate").result() == 22
+        else:
+            assert rate.result() == 101
+
+
 def test_restart_has_no_bearing_on_an_edit_that_comes_after_it(desk):  # noqa: F811
     desk.client.restart()
     desk.client.register_worker_callbacks((module := desk.module(STATEFUL.format(1))).load)

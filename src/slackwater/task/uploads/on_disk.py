@@ -77,7 +77,8 @@ class OnDisk:
         # By each restart that a call of `run` has followed, the modules that it left to others.
         self._spared: dict[int, set[str]] = {}
         self._callers: dict[int, set[str]] = {}  # by session, the modules that its `run` has used
-        self._calling = 0, self._tops
+        self._unnamed: set[str] = set()  # those that a call has imported, and its edition lacked
+        self._calling = 0, self._tops, set[str]()  # and the modules that it has found loaded
         self._bereft: dict[int, str] = {}  # the edited file for which a caller's have run again
         self._reloaded_for = 0  # the restart, in a process that has lost some set-up by that
         self._is_reloading = self._may_be_outdated = False
@@ -148,7 +149,7 @@ class OnDisk:
         named are left alone. Says why the task can't run.
         """
         if is_set_up:
-            self._calling = session, self._tops
+            self._calling = session, self._tops, set(self._loaded)
         elif session in self._bereft:
             return _RUN_AGAIN.format(self._bereft[session])
         if not self._may_be_outdated:
@@ -157,13 +158,20 @@ class OnDisk:
         others = {caller: tops for caller, tops in self._callers.items() if caller != session}
         due = self._spared.get(self._restart, set(before))
         spared = due.intersection(set[str]().union(*others.values())) - self._tops
-        loaded = {path: it for top in due - spared for path, it in before[top].items()}
         modules = {
             os.path.abspath(at): e for e in list(sys.modules.values()) if (at := _file_of(e))
         }
-        modules = {at: e for at, e in modules.items() if at in loaded and at.endswith(".py")}
+        modules = {at: e for at, e in modules.items() if at.endswith(".py")}
         self._is_reloading = True
         try:
+            if self._restart not in self._spared and any(
+                at in modules and self._is_outdated(at, it)
+                for top in spared & self._unnamed
+                for at, it in before[top].items()
+            ):
+                spared -= self._unnamed  # since the edit may be this client's
+            loaded = {path: it for top in due - spared for path, it in before[top].items()}
+            modules = {at: e for at, e in modules.items() if at in loaded}
             edited = next((at for at in modules if self._is_outdated(at, loaded[at])), "")
             if edited and has_plugins:
                 return _IN_USE.format(edited)
@@ -186,9 +194,10 @@ class OnDisk:
 
     def note_call(self) -> None:
         """The latest set-up has called a user's function."""
-        session, tops = self._calling
+        session, tops, found = self._calling
         self._bereft.pop(session, None)
-        if used := self._loaded.keys() & tops:
+        self._unnamed |= self._loaded.keys() - found - tops  # any later call may use them unseen
+        if used := self._loaded.keys() & (tops | self._unnamed):
             self._callers.setdefault(session, set()).update(used)
 
     def _is_outdated(self, path: str, loaded: _Loaded) -> bool:
