@@ -18,6 +18,7 @@ from slackwater.net import links
 from slackwater.net.bulk import Threads
 from slackwater.net.certificate import make_certificate
 from slackwater.protocol.base import as_checksum
+from slackwater.protocol.workers import Source
 from slackwater.runtime.worker.transfer import detours, peers, senders
 from slackwater.runtime.worker.transfer.routes import Routes
 
@@ -42,6 +43,9 @@ class Node:
 
     def view(self, offset, size):
         return memoryview(self.bytes)[offset : offset + size]
+
+    def warmer(self, offset, size):
+        return lambda filled: None
 
     def hear(self, event):
         if isinstance(event, Requested):
@@ -156,3 +160,19 @@ def test_a_fetch_reports_its_wait_and_dials_a_silent_machine_only_once(monkeypat
     monkeypatch.setattr(senders, "LONG_SECONDS", 0.0)
     monkeypatch.setattr(detours.Detours, "_test", lambda *_: asyncio.sleep(0))
     run(main, 1)
+
+
+def test_a_small_broadcast_comes_from_the_scheduler_if_its_sender_does_not_answer(monkeypatch):
+    async def main(node, scheduler):
+        hung = []
+        silent = await asyncio.start_server(lambda _, it: hung.append(it), "127.0.0.1", 0)
+        scheduler.bytes, node.peers._schedulers.leader = DATA, scheduler.address
+        scheduler.add(0, 5_000, ready=True)
+        address = links.format_address(*silent.sockets[0].getsockname())
+        node.peers.fetch(node.add(0, 5_000, source=Source(0, address, 1)), address)
+        assert (await node.received.get()).intact and node.bytes[:5_000] == DATA[:5_000]
+        for each in silent, *hung:
+            each.close()
+
+    monkeypatch.setattr(peers, "SMALL_COPY_SECONDS", 0.01)
+    run(main, 2)

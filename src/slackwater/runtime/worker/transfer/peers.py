@@ -17,6 +17,7 @@ from slackwater.config.limits import KIB, MIB, STALL_SECONDS
 from slackwater.core.replicas.tuning import TREE_BYTES
 from slackwater.core.worker.effects import Busy, Copy, Send
 from slackwater.core.worker.events import Doubted, Event, Lagging, Received, Requested, Sent
+from slackwater.core.worker.following import OPENING_WINDOWS, WINDOW_SECONDS
 from slackwater.net.blobs import REQUEST_BYTES, receive_result, send_slowly
 from slackwater.net.bulk import Threads
 from slackwater.net.channel import Channel
@@ -47,7 +48,9 @@ from slackwater.runtime.worker.transfer.shuffle import count_at_once
 PEERS_AT_ONCE = 8
 # A fetch of so few bytes waits for round trips, not for bandwidth: journal/many-small-inputs.md.
 TINY_BYTES = 64 * KIB
-SMALL_COPY_SECONDS = 1.0  # for a link to its sender to open, in a broadcast
+# For a link to open, in a broadcast. It is before the first complaint, which would only bring
+# another sender.
+SMALL_COPY_SECONDS = (OPENING_WINDOWS + 2 / 3) * WINDOW_SECONDS
 MOST_LINKS = 4  # to one peer, as a busy one takes several turns of its loop for each result
 IDLE_LINKS = 24
 BATCH_RESULTS = 64
