@@ -49,7 +49,7 @@ REDIAL_SECONDS = 4.0  # of that, which count towards a worker's absence
 LONG_ABSENCE_SECONDS = 30.0
 HANG_SECONDS = 60.0
 TIDY_SECONDS = 15.0
-SHUNNED_SECONDS = 30.0  # for which a worker that is sick, or can't be read from, gets no work
+SHUNNED_SECONDS = 30.0  # for which a worker that nobody could read from gets no work
 SWEEP_SECONDS = 60.0  # between the scheduler's searches for uploads that a crash orphaned
 
 
@@ -262,11 +262,17 @@ async def _await_tidy(cluster: Cluster) -> None:
         deadline += SWEEP_SECONDS
     if kinds.intersection(("drop-packets", "part-peers")):
         deadline += SHUNNED_SECONDS
-    excused_until = time.monotonic() + SHUNNED_SECONDS if kinds else -inf
+    hosts = {node.name: node.host for node in record.plan.nodes}
+    harmed = {hosts.get(injected.fault.victim) for injected in record.injected}
     while True:
         status = await cluster.observer.ask("status")
-        if any(each["paused"].startswith(SICK) for each in status["workers"]):
-            deadline = max(deadline, excused_until + TIDY_SECONDS)
+        # A machine that had a fault may still be suspended. No other may be.
+        paused = [
+            w
+            for w in status["workers"]
+            if w["state"] != "running"
+            if not (w["paused"].startswith(SICK) and hosts.get(w["name"], "") in harmed)
+        ]
         left = {
             "tasks": status["tasks"],
             "results": sum(w["results"] for w in status["workers"]),
@@ -275,7 +281,7 @@ async def _await_tidy(cluster: Cluster) -> None:
             "unclaimed": 0 if forgot else sum(w["unclaimed"] for w in status["workers"]),
             "uploads": cluster.uploads(),
             "absent workers": len(cluster.nodes) - len(status["workers"]),
-            "paused workers": sum(w["state"] != "running" for w in status["workers"]),
+            "paused workers": len(paused),
         }
         if not any(left.values()):
             return

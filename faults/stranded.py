@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from statistics import median, median_high
 
+from faults.plan import SICKNESSES
 from faults.record import Injected, Link, Record, Said
 from slackwater.config.limits import INLINE_BYTES
 from slackwater.protocol import clients, workers
@@ -20,7 +21,7 @@ QUEUED_SECONDS = 10.0  # from the decision until the task is sent
 UNSEEN_SECONDS = 2.0  # from a verdict until `status` has been read
 STARVED_SECONDS = 7.0  # 8 in the docs, less the count in which the fault began
 TIMED_SECONDS = 1.0  # likewise 2, if its own fetches show it
-CUTS = "cut-peers", "part-peers"
+CUTS = ["cut-peers", "part-peers"]
 MISMEASURED = 2  # times by which a machine may send less than its fault allows
 
 
@@ -49,7 +50,9 @@ class Stranded:
         # When each machine last met a rule: for a disk, for its link or disk in an exchange.
         self._sick_disk = defaultdict[str, float](lambda: -math.inf)
         self._held_up = defaultdict[str, float](lambda: -math.inf)
-        self._awaited: dict[str, tuple[float, float]] = {}  # when its fault began, and when it was
+        self._awaited: dict[
+            str, tuple[Injected, float]
+        ] = {}  # under which fault of its own, and when
         self._fetching: dict[tuple[Link, int], str] = {}  # from which machine
         self._timed_sick = defaultdict[str, float](lambda: -math.inf)  # however little is on it
         self._sent = defaultdict[Link, set[int]](set)  # its unfinished tasks
@@ -110,8 +113,8 @@ class Stranded:
             case workers.Awaited():
                 for host in set(map(_host, message.senders + message.relayed)):
                     self._judge_sender(host, said.at)
-                if message.relayed:
-                    self._judge_relayed(set(map(_host, message.relayed)), said.at)
+                for host in set(map(_host, message.relayed)):
+                    self._judge_relayed(host, said.at)
 
     def may_run_again(self, key: int, holder: Link, order: Said) -> bool:
         """Of a result with no other copy. If so, the record allows one more run of it."""
@@ -125,9 +128,10 @@ class Stranded:
         by_exchange = self._held_up[host] > lately and any(
             each in self._blocks or each in on_disk for each in _reach(key, self._users)
         )
-        began, awaited = self._awaited.get(host, (math.inf, -math.inf))
-        proof = TIMED_SECONDS if self._fetches_slowly(host) else STARVED_SECONDS
-        by_verdict = awaited > lately and order.at >= began + proof
+        fault, awaited = self._awaited.get(host, (None, -math.inf))
+        lasted = min(order.at, _end(fault)) - fault.began if fault else 0.0
+        proof = TIMED_SECONDS if self._fetches_slowly(host, order.at) else STARVED_SECONDS
+        by_verdict = awaited > lately and lasted >= proof
         if not (by_disk or by_exchange or by_verdict) or (holder, key) in self._remade:
             return False
         if key not in self._remaking:  # a task may be sent to one worker after another
@@ -175,7 +179,7 @@ class Stranded:
         for each in self._faults(host, ["slow-disk", "slow-link"], now):
             held = MISMEASURED * self._bytes(self._on(host, self._held, now))
             if held > STRANDED_SECONDS * each.fault.rate:
-                self._awaited[host] = each.began, now
+                self._awaited[host] = each, now
             if self._timed_sick[host] <= now - QUEUED_SECONDS:
                 continue
             keys = self._on(host, self._held, now) & self._blocks
@@ -184,26 +188,24 @@ class Stranded:
             if MISMEASURED * self._bytes(keys) > STRANDED_SECONDS * each.fault.rate:
                 self._held_up[host] = now
 
-    def _fetches_slowly(self, host: str) -> bool:
+    def _fetches_slowly(self, host: str, now: float) -> bool:
         rates = defaultdict[str, list[float]](list)
         for link, rate in self._link_rates.items():
-            if rate:
+            if rate and link.ended > now:
                 rates[self._hosts.get(link.peer, "")].append(rate)
         usual = median_high([median(each) for each in rates.values()] or [0.0])
         return SICK_LINK * min(rates[host], default=math.inf) <= usual
 
-    def _judge_relayed(self, hosts: set[str], now: float) -> None:
-        for each in self._record.injected:
-            if each.fault.kind in CUTS and each.began < now < each.ended + QUEUED_SECONDS:
-                self._awaited |= dict.fromkeys(hosts, (each.began, now))
+    def _judge_relayed(self, host: str, now: float) -> None:
+        for each in self._faults(host, CUTS, now):
+            self._awaited[host] = each, now
 
     def _faults(
         self, host: str, kinds: list[str], now: float, lapse: float = 0.0
     ) -> Iterator[Injected]:
         for each in self._record.injected:
             is_there = each.fault.kind in kinds and self._hosts[each.fault.victim] == host
-            ended = each.ended if each.fault.manner == "recovering" else math.inf
-            if is_there and each.began < now < ended + lapse:
+            if is_there and each.began < now < _end(each) + lapse:
                 yield each
 
     def _on(self, host: str, keys: dict[Link, set[int]], now: float) -> set[int]:
@@ -212,6 +214,13 @@ class Stranded:
 
     def _bytes(self, keys: set[int]) -> int:
         return sum(self._sizes.get(key, 0) for key in keys)
+
+
+def _end(injected: Injected) -> float:
+    """One that stays until the jobs have ended is on record as ending at once."""
+    fault = injected.fault
+    stays = fault.manner != "recovering" if fault.kind in SICKNESSES else fault.kind == "part-peers"
+    return math.inf if stays else injected.ended
 
 
 def _host(address: str) -> str:

@@ -316,6 +316,33 @@ def test_what_holds_up_others_may_be_run_again(change, is_allowed):
     assert story.broken() == ["needless-run"] * (not is_allowed)
 
 
+@pytest.mark.parametrize(
+    ("kind", "victim", "lasts", "awaited", "run", "is_allowed"),
+    [
+        ("cut-peers", "a", 12, 8, 9, True),
+        ("cut-peers", "a", 0.5, 0.3, 7.5, False),
+        ("cut-peers", "a", 0.5, 10.3, 20, False),
+        ("cut-peers", "b", 12, 8, 9, False),  # the reader
+        ("cut-peers", "c", 12, 8, 9, False),
+        ("part-peers", "a", 0, 24, 25, True),  # which stays
+        ("slow-link", "a", 12, 8, 9, True),
+        ("slow-link", "a", 4, 0.3, 7.5, False),
+    ],
+)
+def test_only_a_long_fault_of_the_holder_s_own_excuses_a_second_run(
+    kind, victim, lasts, awaited, run, is_allowed
+):
+    story, named = Sick(kind), ["host-a:1"]
+    story.record.plan.nodes.append(NodePlan("c", "host-c", 1 << 28, 1, 0))
+    story.fault.fault = replace(story.fault.fault, victim=victim)
+    story.fault.began, story.fault.ended, story.now = 1, 1 + lasts, 0.8 + awaited
+    is_slow = kind == "slow-link"
+    story.say(story.b, workers.Awaited(named * is_slow, [], named * (not is_slow)))
+    story.now = 0.8 + run
+    story.remakes(0)
+    assert story.broken() == ["needless-run"] * (not is_allowed)
+
+
 @pytest.mark.parametrize(("reported", "traced", "expected"), [(2, 2, 0), (1, 2, 1), (2, 3, 1)])
 def test_an_input_may_run_again_only_as_it_is_made_for_stranded_results(reported, traced, expected):
     story, (table, other) = Sick("slow-link"), (ANSWER + 2, ANSWER + 3)

@@ -58,6 +58,15 @@ def test_a_sick_machine_is_given_up_as_a_whole_and_costs_one_wait_more_than_its_
     assert all(each.shunned for each in stage.cluster.workers.values() if each.host in expected)
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/tenfold-slower-link-gets-no-verdict.md")
+def test_a_link_that_is_ten_times_slower_costs_one_wait_more_than_its_loss():
+    def program(client):
+        return shapes.shuffle(client, 200, 44 * MIB)
+
+    most = seconds_with(lose, machines(), program, 0.7) + 20
+    assert seconds_with(lambda it: sick.slow_link(it, "m0", 10), machines(), program, 0.7) < most
+
+
 def test_a_machine_that_crawls_is_given_up_though_it_sends_plenty_whenever_it_runs():
     stage = fleet(8, 2, link_rate=25e9)
     stage.add_client(lambda client: shapes.shuffle(client, 400, 4 * MIB))
