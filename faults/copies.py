@@ -269,7 +269,8 @@ def check_copies(record: Record) -> Iterator[Violation]:
                     same = holder.scheduler == link.scheduler
                     if old_folders.cannot_trace(key, report, said):
                         continue
-                    is_only = [each for each in copies[key] if each.ended > said.at] == [holder]
+                    live = [each for each in copies[key] if each.ended > said.at]
+                    is_only = holder in live and stranded.share_a_machine(live)
                     if is_only and stranded.may_run_again(key, holder, said):
                         continue
                     if same and connected and heard > CROSSING_SECONDS:

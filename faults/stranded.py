@@ -116,8 +116,11 @@ class Stranded:
                 for host in set(map(_host, message.relayed)):
                     self._judge_relayed(host, said.at)
 
+    def share_a_machine(self, holders: list[Link]) -> bool:
+        return len({self._hosts.get(each.peer, each.peer) for each in holders}) == 1
+
     def may_run_again(self, key: int, holder: Link, order: Said) -> bool:
-        """Of a result with no other copy. If so, the record allows one more run of it."""
+        """Of a result that no other machine has. If so, the record allows one more run of it."""
         if self._sizes.get(key, math.inf) <= INLINE_BYTES:
             return False
         host, lately = self._hosts.get(holder.peer, ""), order.at - QUEUED_SECONDS

@@ -343,6 +343,17 @@ def test_only_a_long_fault_of_the_holder_s_own_excuses_a_second_run(
     assert story.broken() == ["needless-run"] * (not is_allowed)
 
 
+@pytest.mark.parametrize("host", ["host-a", "host-c"])
+def test_a_second_copy_leaves_a_result_stranded_only_on_the_same_machine(host):
+    story = Sick("slow-link")
+    story.record.plan.nodes.append(NodePlan("c", host, 1 << 28, 1, 0))
+    story.say(replace(story.a, peer="c"), workers.Fetched(SOURCE, 2, 77))
+    story.now = 19
+    story.say(story.b, workers.Awaited(["host-a:1"], []))
+    story.remakes()
+    assert bool(story.broken()) == (host == "host-c")
+
+
 @pytest.mark.parametrize(("reported", "traced", "expected"), [(2, 2, 0), (1, 2, 1), (2, 3, 1)])
 def test_an_input_may_run_again_only_as_it_is_made_for_stranded_results(reported, traced, expected):
     story, (table, other) = Sick("slow-link"), (ANSWER + 2, ANSWER + 3)
