@@ -97,11 +97,12 @@ def _executions(record: Record) -> Iterator[Violation]:
         record.exercised["tasks started again for memory"] += allowed > 1
         allowed += record.remade[record.keys.get(task, 0)]
         is_once = "/rank-" in task or "/_append-" in task
+        crawled = 0 if is_once else record.crawled[record.keys.get(task, 0)]
         if any(event == "unwound" for event, _ in events):
             yield Violation("unwound", f"{task}: {events}")
         elif len(finished) > allowed and profile in ONCE_ONLY:
             yield Violation("redone", f"{task} ran on {' and '.join(finished)}")
-        elif len(started) > allowed and (profile in UNINTERRUPTED or is_once):
+        elif len(started) > allowed + crawled and (profile in UNINTERRUPTED or is_once):
             yield Violation("restarted", f"{task} started on {' and '.join(started)}")
         elif not finished and profile == "calm":
             # Only sleepers and marked jobs are cancelled, and only `_fail` raises.

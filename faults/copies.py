@@ -262,6 +262,8 @@ def check_copies(record: Record) -> Iterator[Violation]:
                             record.exercised["copies that an old folder can't trace"] += 1
                         else:
                             yield from judge_drop(key, said, report.at)
+            case workers.Run(is_optional=True) if stranded.may_be_spare(message, said):
+                record.exercised["spare runs"] += 1
             case workers.Run(key) if key in needs.tasks and key not in needs.varying:
                 for holder, (_, report) in copies[key].items():
                     heard = said.at - report.passed - record.stalled(report.passed, said.at)

@@ -132,6 +132,7 @@ class Record:
     keys: dict[str, int] = field(default_factory=dict)  # of the task that each is a step of
     warned: Counter[int] = field(default_factory=Counter)  # of second starts, by key
     remade: Counter[int] = field(default_factory=Counter)  # runs allowed for a slow machine, by key
+    crawled: Counter[int] = field(default_factory=Counter)  # times given back for a crawl
     peaks: list[tuple[str, int, int]] = field(default_factory=list)  # node, peak and cap
     passed_cap: dict[str, float] = field(default_factory=dict)  # by when
     excesses: dict[str, str] = field(default_factory=dict)  # in which processes

@@ -11,6 +11,8 @@ from faults.plan import SICKNESSES
 from faults.record import Injected, Link, Record, Said
 from slackwater.config.limits import INLINE_BYTES
 from slackwater.protocol import clients, workers
+from slackwater.protocol.base import Fence
+from slackwater.protocol.tasks import Crawling
 
 SICK_DISK = SICK_LINK = 16  # times as slow as most, by the rates that workers report
 STRANDED_SECONDS = 5.0  # that it would take to get what is there
@@ -22,6 +24,7 @@ UNSEEN_SECONDS = 2.0  # from a verdict until `status` has been read
 STARVED_SECONDS = 7.0  # 8 in the docs, less the count in which the fault began
 TIMED_SECONDS = 1.0  # likewise 2, if its own fetches show it
 CUTS = ["cut-peers", "part-peers"]
+SLOWING = ["slow-disk", "slow-link", "slow-cpu"]
 MISMEASURED = 2  # times by which a machine may send less than its fault allows
 
 
@@ -61,6 +64,8 @@ class Stranded:
         self._unexplained: set[int] = set()  # made again, and not yet for a stranded result
         self._overdue: dict[int, float] = {}  # when a task that had long waited for it was recalled
         self._remade: set[tuple[Link, int]] = set()  # once for each holder
+        self._spares: set[tuple[Link, int]] = set()  # that have been allowed, until they end
+        self._crawling: set[tuple[Link, int]] = set()  # tasks, on a machine that is short of cores
 
     def stored(self, link: Link, result: workers.Held | workers.Done | workers.Fetched) -> None:
         self._held[link].add(key := result.key)
@@ -68,7 +73,9 @@ class Stranded:
         self._fetching.pop((link, key), None)
         if isinstance(result, workers.Held) and result.on_disk:
             self._on_disk[link].add(key)
-        if isinstance(result, workers.Done) and key in self._remaking:
+        if isinstance(result, workers.Done) and (link, key) in self._spares:
+            self._spares.remove((link, key))
+        elif isinstance(result, workers.Done) and key in self._remaking:
             self._remade.add((self._remaking.pop(key), key))
         elif isinstance(result, workers.Done) and key in self._sizes:
             self._unexplained.add(key)
@@ -92,6 +99,11 @@ class Stranded:
                     self._busy_since[link] = said.at
             case workers.Returned():
                 self._sent[link].difference_update(message.keys)
+                for key in (each for each in message.keys if (link, each) in self._crawling):
+                    self._crawling.remove((link, key))
+                    self._record.crawled[key] += 1
+            case Crawling() if any(self._faults(self._hosts[link.peer], ["slow-cpu"], said.at, 2)):
+                self._crawling.update((link, key) for key in message.keys)
             case workers.Recall() if said.at - self._busy_since.get(link, math.inf) > OVERDUE:
                 for key in self._sent[link].intersection(message.keys):
                     self._overdue |= dict.fromkeys(self._inputs.get(key, ()), said.at)
@@ -118,6 +130,17 @@ class Stranded:
 
     def share_a_machine(self, holders: list[Link]) -> bool:
         return len({self._hosts.get(each.peer, each.peer) for each in holders}) == 1
+
+    def may_be_spare(self, run: workers.Run, order: Said) -> bool:
+        """Of a run that the scheduler calls optional. If so, the record allows it."""
+        hosts, at = set(self._hosts.values()), order.at
+        is_any_slow = any(any(self._faults(each, SLOWING, at, LAPSE_SECONDS)) for each in hosts)
+        is_elsewhere = run.key not in self._on(self._hosts[order.link.peer], self._held, at)
+        is_plain = run.fence == Fence.ON and self._sizes.get(run.key, 0) > INLINE_BYTES
+        if is_allowed := is_any_slow and is_elsewhere and is_plain:
+            self._record.remade[run.key] += 1
+            self._spares.add((order.link, run.key))
+        return is_allowed
 
     def may_run_again(self, key: int, holder: Link, order: Said) -> bool:
         """Of a result that no other machine has. If so, the record allows one more run of it."""

@@ -10,6 +10,7 @@ from faults.plan import Fault, NodePlan, Plan
 from faults.record import Call, Injected, Link, Outcome, Record, Said
 from slackwater.config.limits import MIB
 from slackwater.protocol import clients, workers
+from slackwater.protocol.base import Fence
 from slackwater.protocol.stamps import Stamps
 
 SOURCE, ANSWER = (1 << 32) + 1, (1 << 32) + 2
@@ -701,3 +702,22 @@ def test_a_result_that_its_client_saw_finish_keeps_its_value(meaning, expected):
     story.say(story.b, workers.Done(ANSWER + 1, 1, 10, 81, 0, 0.1, meaning=meaning))
     story.tell(story.client, clients.Collected(2, [clients.Value(ANSWER + 1, 10, 81, b"", "")]))
     assert story.broken() == expected
+
+
+@pytest.mark.parametrize(
+    ("change", "is_allowed"),
+    [
+        ({}, True),
+        ({"is_optional": False}, False),
+        ({"fence": Fence.NONE}, False),
+        ({"at": 150}, False),  # no machine has been slow for long
+        ({"on": "a"}, False),
+    ],
+)
+def test_a_spare_run_is_fenced_and_elsewhere_and_needs_a_slow_machine(change, is_allowed):
+    story = Sick("slow-cpu")
+    story.now += change.get("at", 2)
+    run = workers.Run(SOURCE, 0, b"", [], 1, 0, 0, False, 0)
+    run.fence, run.is_optional = change.get("fence", Fence.ON), change.get("is_optional", True)
+    story.tell(getattr(story, change.get("on", "b")), run)
+    assert story.broken() == ["needless-run"] * (not is_allowed)

@@ -64,6 +64,7 @@ class Run(Message):
     repeats: bool = False  # its task has finished before, or may have
     fence: Fence = Fence.NONE
     progress: bytes = b""  # from the Done of its first run
+    is_optional: bool = False  # a spare run, or an input for those. For whoever reads the wire
 
 
 class Recall(Message):

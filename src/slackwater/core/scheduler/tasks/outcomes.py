@@ -104,6 +104,7 @@ class Outcomes:
         cluster.last_run = number
         if task.made:
             self._second_runs.warn(task)
+            run.is_optional = self._second_runs.spares.is_optional(task)
         is_plain = task.options is None and not task.has_effect
         if is_plain or not self._notes_first(task, worker, number, urgent):
             self._states.run(task, number, SENT)

@@ -127,7 +127,7 @@ class SpareRuns:
         if run.outline:  # a stray is never described
             self._missed[group] += 1
             return False
-        cluster.last_run = run.number
+        cluster.last_run, run.is_optional = run.number, True
         self._states.strays.add(worker, task.key, task, False, run.number)
         cluster.tell(worker, run)
         self._running[task.key] = worker, group
