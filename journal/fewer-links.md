@@ -45,7 +45,10 @@ Workers used 1.4 s of CPU each meanwhile, and were mostly idle after 2.5 s. Our 
 some machines had lost half their cores to their hosts. The rest was round trips to a saturated scheduler. The eight tasks after them waited 0.75 s each, where they had waited 3 to 14.
 
 So a worker that is given a regrouping is now told whom it will probably read from, and opens those links one at a time. Its place in the layout says which team that is.
-A wrong forecast, as after workers have joined or left, costs up to 128 handshakes for nothing. A link is kept for 60 s in place of 30. This has not been timed on the fleet.
+A wrong forecast, as after workers have joined or left, costs up to 128 handshakes for nothing. A link is kept for 60 s in place of 30.
+
+In the next run, on 1,984 workers, the outputs took **5.0 s**, and the eight tasks 1.4 more. Its scheduler was quicker too, and workers had longer queues, so this change's own share is not known.
+The goal of 3 s for both is missed. Slots still wait 14 times as long for the outputs' copies as they run. Sending a directory along with its task would save one round trip to the scheduler, and was not built.
 
 ## Fewer regroupings for a wide group-by
 
@@ -74,7 +77,7 @@ Now each site reads a run of neighbouring outputs, each on its member of that ou
 | Three machines' links are a third slower, before | 67.1 | 159 |
 | The same, now | 51.6 | 110 |
 
-On 20 real machines the night took **49.1 s** in one run, which also had the next section's change. Three runs before took 57.8, 66.2 and 68.0. Slots waited 30% of their time for copies.
+On 20 real machines the night took **49.1 s** in one run, which also had the next section's change. Four runs before took 57.8 to 68.0. Slots waited 30% of their time for copies.
 The goal of 40 s is missed:
 
 | Seconds | What stands in the way |
