@@ -23,6 +23,7 @@ QUEUED_SECONDS = 10.0  # from the decision until the task is sent
 UNSEEN_SECONDS = 2.0  # from a verdict until `status` has been read
 STARVED_SECONDS = 7.0  # 8 in the docs, less the count in which the fault began
 TIMED_SECONDS = 1.0  # likewise 2, if its own fetches show it
+CRAWLED_SECONDS = 3.0  # that a running task must have lost before it leaves
 CUTS = ["cut-peers", "part-peers"]
 SLOWING = ["slow-disk", "slow-link", "slow-cpu"]
 MISMEASURED = 2  # times by which a machine may send less than its fault allows
@@ -59,6 +60,7 @@ class Stranded:
         self._fetching: dict[tuple[Link, int], str] = {}  # from which machine
         self._timed_sick = defaultdict[str, float](lambda: -math.inf)  # however little is on it
         self._sent = defaultdict[Link, set[int]](set)  # its unfinished tasks
+        self._sent_at: dict[tuple[Link, int], float] = {}
         self._busy_since: dict[Link, float] = {}
         self._remaking: dict[int, Link] = {}  # for its copy there
         self._unexplained: set[int] = set()  # made again, and not yet for a stranded result
@@ -93,6 +95,7 @@ class Stranded:
                 if not self._sent[link]:
                     self._busy_since[link] = said.at
                 self._sent[link].add(message.key)
+                self._sent_at[link, message.key] = said.at
             case workers.Done() | workers.Erred():
                 self._sent[link].discard(message.key)
                 if isinstance(message, workers.Done):
@@ -101,7 +104,8 @@ class Stranded:
                 self._sent[link].difference_update(message.keys)
                 for key in (each for each in message.keys if (link, each) in self._crawling):
                     self._crawling.remove((link, key))
-                    self._record.crawled[key] += 1
+                    waited = said.at - self._sent_at.get((link, key), -math.inf)
+                    self._record.crawled[key] += waited >= CRAWLED_SECONDS
             case Crawling() if any(self._faults(self._hosts[link.peer], ["slow-cpu"], said.at, 2)):
                 self._crawling.update((link, key) for key in message.keys)
             case workers.Recall() if said.at - self._busy_since.get(link, math.inf) > OVERDUE:
@@ -134,10 +138,14 @@ class Stranded:
     def may_be_spare(self, run: workers.Run, order: Said) -> bool:
         """Of a run that the scheduler calls optional. If so, the record allows it."""
         hosts, at = set(self._hosts.values()), order.at
-        is_any_slow = any(any(self._faults(each, SLOWING, at, LAPSE_SECONDS)) for each in hosts)
-        is_elsewhere = run.key not in self._on(self._hosts[order.link.peer], self._held, at)
+        slow = {each for each in hosts if any(self._faults(each, SLOWING, at, LAPSE_SECONDS))}
+        held = {each: self._on(each, self._held, at) for each in hosts}
+        is_gone = not any(run.key in keys for keys in held.values())  # so it can only be an input
+        sought = _reach(run.key, self._users) if is_gone else {run.key}
+        is_for_slow = any(not sought.isdisjoint(held[each]) for each in slow)
+        is_elsewhere = run.key not in held[self._hosts[order.link.peer]]
         is_plain = run.fence == Fence.ON and self._sizes.get(run.key, 0) > INLINE_BYTES
-        if is_allowed := is_any_slow and is_elsewhere and is_plain:
+        if is_allowed := is_for_slow and is_elsewhere and is_plain:
             self._record.remade[run.key] += 1
             self._spares.add((order.link, run.key))
         return is_allowed

@@ -12,6 +12,7 @@ from slackwater.config.limits import MIB
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Fence
 from slackwater.protocol.stamps import Stamps
+from slackwater.protocol.tasks import Crawling
 
 SOURCE, ANSWER = (1 << 32) + 1, (1 << 32) + 2
 
@@ -712,12 +713,38 @@ def test_a_result_that_its_client_saw_finish_keeps_its_value(meaning, expected):
         ({"fence": Fence.NONE}, False),
         ({"at": 150}, False),  # no machine has been slow for long
         ({"on": "a"}, False),
+        ({"slow": "b"}, False),  # so a healthy machine has it
     ],
 )
 def test_a_spare_run_is_fenced_and_elsewhere_and_needs_a_slow_machine(change, is_allowed):
     story = Sick("slow-cpu")
+    story.fault.fault = replace(story.fault.fault, victim=change.get("slow", "a"))
     story.now += change.get("at", 2)
     run = workers.Run(SOURCE, 0, b"", [], 1, 0, 0, False, 0)
     run.fence, run.is_optional = change.get("fence", Fence.ON), change.get("is_optional", True)
     story.tell(getattr(story, change.get("on", "b")), run)
     assert story.broken() == ["needless-run"] * (not is_allowed)
+
+
+@pytest.mark.parametrize(("holder", "allowed"), [("a", 1), ("b", 0)])
+def test_an_input_has_an_optional_run_only_for_what_a_slow_machine_has(holder, allowed):
+    story = Sick("slow-cpu")
+    story.say(getattr(story, holder), workers.Done(ANSWER, 2, MIB, 78, 77, 0.1))
+    story.tell(story.a, workers.Free([(SOURCE, 1)]))
+    run = workers.Run(SOURCE, 0, b"", [], 1, 0, 0, False, 0)
+    run.fence, run.is_optional = Fence.ON, True
+    story.tell(story.b, run)
+    story.broken()
+    assert story.record.remade[SOURCE] == allowed
+
+
+@pytest.mark.parametrize(
+    ("kind", "waited", "allowed"), [("slow-cpu", 3, 1), ("slow-cpu", 1, 0), ("slow-link", 3, 0)]
+)
+def test_a_running_task_leaves_only_a_machine_that_has_long_crawled(kind, waited, allowed):
+    story = Sick(kind)
+    story.tell(story.a, workers.Run(ANSWER, 0, b"", [], 1, 0, 0, False, 0))
+    story.now += waited
+    story.say(story.a, Crawling([ANSWER], waited, 5), workers.Returned([ANSWER]))
+    story.broken()
+    assert story.record.crawled[ANSWER] == allowed
