@@ -26,7 +26,8 @@ lazy. The answer waits while any of these is left, for a job whose target is the
 
 - A run of a writer that is stopped or not needed, until its worker reports or its lease ends.
 - Unfinished tasks, if the job's client has not been heard since the question. Being connected is not
-  enough, as a dead machine's link looks alive for 30 s. Clients speak at least every 2 s.
+  enough, as a dead machine's link looks alive for 30 s. Clients speak at least every 2 s. Once the write
+  has logged that wait, [the client's return does not end it](bugs/returning-clients-job-overwrites-the-rerun.md).
 - Unfinished tasks, if a task above their job is still running and is not needed.
 
 A write that an unwanted task has yet to begin has no target to wait for, so its question is refused.

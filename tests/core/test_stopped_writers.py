@@ -12,10 +12,10 @@ from .test_keeping import say
 OUT = ["/lake/out"]
 
 
-def write(client, **options):
+def write(client, job=0, **options):
     spec = client.spec(options=clients.Options(**options or {"writes": True}))
     client.seq += 1
-    client.say(clients.Submit(client.seq, 0, "job", 1, ["g"], [spec], [spec.key], targets=OUT))
+    client.say(clients.Submit(client.seq, job, "job", 1, ["g"], [spec], [spec.key], targets=OUT))
     return spec.key
 
 
@@ -71,6 +71,30 @@ def test_an_absent_clients_write_holds_up_all_but_its_own_tasks(desk):
     desk.handle(events.Closed(ann.link))
     (why,) = left(bob, seconds=5)
     assert "job 1-0, whose client is away" in why and left(bob, parent=key) == []
+
+
+def left_though_heard(desk, asker, heard, **more):
+    request = asker.pose("writers_ended", targets=OUT, seconds=2, **more)
+    desk.wait(1)
+    heard.say(Ping())
+    desk.wait(2)
+    return asker.answer(request).value
+
+
+def test_every_announced_job_is_waited_for_though_its_client_returns(desk):
+    ann, bob = desk.client(1), desk.client(2)
+    for job in range(6):
+        write(ann, job)
+    assert len(announced := left(bob)) == 6
+    assert left_though_heard(desk, bob, ann, announced=announced) == announced
+    assert left_though_heard(desk, bob, ann) == []
+
+
+def test_tasks_of_two_writing_jobs_do_not_wait_for_each_others_for_good(desk):
+    ann, bob = desk.client(1), desk.client(2)
+    write(ann)
+    assert (announced := left(bob, parent=(key := write(bob))))
+    assert left_though_heard(desk, bob, ann, announced=announced, parent=key) == []
 
 
 def test_a_restarted_scheduler_knows_the_targets(desk):

@@ -14,6 +14,7 @@ class Intent(Message):
     digest: int = 0  # of what is to be put there
     targets: list[str] = []  # instead, of a write that is to run in the task: see `WritersEnded`
     since: float = 0.0  # as the last answer for those had it
+    announced: list[str] = []  # as in `WritersEnded`
 
 
 class IntentRecorded(Message):

@@ -81,6 +81,7 @@ class WritersEnded(Question):
     targets: list[str] = []
     seconds: Annotated[float, Meta(ge=0, le=1e9)] = 0.0
     parent: Key = 0  # the task that asks
+    announced: list[str] = []  # what it has logged of earlier answers. Those jobs must end first
 
 
 class Probe(Question):

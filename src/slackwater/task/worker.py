@@ -173,10 +173,12 @@ class Task:
         assert isinstance(answer, IntentRecorded)
         return answer.is_first
 
-    def name_targets(self, targets: list[str], since: float) -> IntentRecorded:
+    def name_targets(
+        self, targets: list[str], since: float, announced: list[str]
+    ) -> IntentRecorded:
         """Of a write that is to run in this process."""
         with self._link.lock:
-            intent = Intent(self.key, targets=targets, since=since)
+            intent = Intent(self.key, targets=targets, since=since, announced=announced)
             answer = self._link.exchange(intent) if task is self else IntentRecorded(intent)
         assert isinstance(answer, IntentRecorded)
         return answer

@@ -45,7 +45,7 @@ def await_earlier_writers(client: Any, targets: Sequence[str]) -> None:
         with seceded():  # they may need this task's slot
             while left:
                 _tell_of_wait(targets, left)
-                left = _ask(client, targets, SECONDS_A_MESSAGE)
+                left = _ask(client, targets, SECONDS_A_MESSAGE, announced=left)
 
 
 def is_in_task() -> bool:
@@ -58,15 +58,16 @@ def name_as_the_tasks(targets: list[str]) -> None:
     """`await_earlier_writers` for a write that is to run in this process."""
     if not (targets and (task := worker.task)):
         return
-    answer, due = task.name_targets(targets, 0.0), time.monotonic() + SILENT_SECONDS
-    pause = LEAST_PAUSE_SECONDS
+    answer, due = task.name_targets(targets, 0.0, []), time.monotonic() + SILENT_SECONDS
+    pause, announced = LEAST_PAUSE_SECONDS, list[str]()
     with seceded(bool(answer.left)):
         while answer.left:
             if time.monotonic() > due:
                 _tell_of_wait(targets, answer.left)
+                announced = [*{*announced, *answer.left}]
                 due += SECONDS_A_MESSAGE
             time.sleep(pause := min(2 * pause, MOST_PAUSE_SECONDS))
-            answer = task.name_targets(targets, answer.since)
+            answer = task.name_targets(targets, answer.since, announced)
     if answer.refusal:
         raise RuntimeError(answer.refusal)
 
@@ -82,6 +83,12 @@ def await_own_writers(client: Any, targets: Sequence[str]) -> None:
             _ask(client, targets, STOPPING_SECONDS, STOPPING_SECONDS)
 
 
-def _ask(client: Any, targets: Sequence[str], seconds: float, timeout: float | None = None) -> Any:
+def _ask(
+    client: Any,
+    targets: Sequence[str],
+    seconds: float,
+    timeout: float | None = None,
+    announced: Sequence[str] = (),
+) -> Any:
     question = {"targets": list(targets), "seconds": seconds, "parent": client.parent}
-    return client.session.ask("writers_ended", question, timeout)
+    return client.session.ask("writers_ended", question | {"announced": list(announced)}, timeout)

@@ -2,6 +2,7 @@
 
 Writes that a connected client still wants are that user's business. A client counts as
 connected only once it has been heard since the question, as its machine may just have died.
+A write that has announced its wait for an absent client's job waits until that job ends.
 
 A job names the targets of its writers. A task names those of a write that runs on its own threads.
 """
@@ -23,7 +24,7 @@ from slackwater.protocol.changes import path_digest
 from slackwater.protocol.intents import Intent, IntentRecorded
 from slackwater.protocol.questions import WritersEnded
 
-MOST_NAMED = 4  # in an answer
+MOST_NAMED = 4  # in an answer, besides the jobs of absent clients
 MOST_REMEMBERED = 4096  # of the writes that have run inside tasks
 LOOK_SECONDS_A_RECORD = 1e-5  # between looks at the jobs and runs: about 50 times what one costs
 
@@ -45,6 +46,7 @@ class _Asker(NamedTuple):
     task: int
     own: set[int]  # sessions
     since: float
+    announced: Sequence[str]  # of its earlier answers
     is_inside: bool = False  # its write will run in that task
 
 
@@ -59,7 +61,7 @@ class Writers:
     def ended(self, session: Session, question: WritersEnded) -> Generator[None, None, list[str]]:
         cluster = self._cluster
         own = {session.number, *_lineage(cluster, session_of(question.parent))}
-        asker = _Asker(question.targets, question.parent, own, cluster.now)
+        asker = _Asker(question.targets, question.parent, own, cluster.now, question.announced)
         while (left := self._first_left(asker)) and cluster.now < asker.since + question.seconds:
             records = len(cluster.jobs) + sum(len(each.runs) for each in cluster.workers.values())
             due = cluster.now + LOOK_SECONDS_A_RECORD * records
@@ -71,9 +73,8 @@ class Writers:
     def _name(self, intent: Intent) -> IntentRecorded:
         """The targets become the task's once nothing is left. Until then it asks again."""
         cluster, since = self._cluster, intent.since or self._cluster.now
-        asker = _Asker(
-            intent.targets, intent.key, _lineage(cluster, session_of(intent.key)), since, True
-        )
+        own = _lineage(cluster, session_of(intent.key))
+        asker = _Asker(intent.targets, intent.key, own, since, intent.announced, True)
         try:
             left = ["the scheduler to recover"] if cluster.recovering else self._first_left(asker)
         except OrderFailed as error:
@@ -88,11 +89,14 @@ class Writers:
         return IntentRecorded(intent, left=left, since=since)
 
     def _first_left(self, asker: _Asker) -> list[str]:
-        return [*dict.fromkeys(self._left(asker))][:MOST_NAMED]
-
-    def _left(self, asker: _Asker) -> Iterator[str]:
-        cluster, engine, overlaps = self._cluster, self._engine, _overlaps(asker.targets)
+        cluster, overlaps = self._cluster, _overlaps(asker.targets)
         jobs = [job for job in cluster.jobs.values() if job.active and overlaps(job.targets)]
+        left = [*dict.fromkeys(self._left(asker, jobs))][:MOST_NAMED]
+        absent = [e for e in jobs if _unheard(cluster, e, asker) or _was_away(cluster, e, asker)]
+        return [*dict.fromkeys([*left, *map(_is_away, absent)])]
+
+    def _left(self, asker: _Asker, jobs: list[Job]) -> Iterator[str]:
+        cluster, engine, overlaps = self._cluster, self._engine, _overlaps(asker.targets)
         line = _submitters(cluster, asker.task)
         unwanted = _unwanted_runs(engine, bool(jobs) or not _are_needed(cluster, line))
         naming = [task for task in self._running_namers(unwanted) if task.key not in line]
@@ -109,9 +113,7 @@ class Writers:
             elif task.is_writer and overlaps(task.group.job.targets):
                 yield f"a writer of job {task.group.job.id} to stop on {worker.name}"
         for job in jobs:
-            if _unheard(cluster, job, asker):
-                yield _is_away(job)
-            elif not unwanted.keys().isdisjoint(_submitters(cluster, job.submitter)):
+            if not unwanted.keys().isdisjoint(_submitters(cluster, job.submitter)):
                 yield f"job {job.id}, which a task began that is no longer wanted"
             elif engine.lifecycle.letting_go or engine.states.called_off:
                 yield f"the tasks of job {job.id} that are not needed to be released"
@@ -192,7 +194,15 @@ class Writers:
 
 
 def _is_away(job: Job) -> str:
-    return f"job {job.id}, whose client is away: `slackwater cancel {job.id}` ends it"
+    return f"job {job.id}, whose client is away or has been: `slackwater cancel {job.id}` ends it"
+
+
+def _was_away(cluster: Cluster, job: Job, asker: _Asker) -> bool:
+    """Not for a task of a job that has targets, as two such could wait for each other."""
+    if _is_away(job) not in asker.announced:
+        return False
+    line = filter(None, map(cluster.tasks.get, _submitters(cluster, asker.task)))
+    return not any(task.group.job.targets for task in line)
 
 
 def _is_heard(client: Session, asker: _Asker) -> bool:
