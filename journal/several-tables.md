@@ -17,7 +17,7 @@ task, whose inputs never fitted.
 
 A task is set aside if its table would take the worker's past 80% of its room, or has been seen to leave
 its memory. The worker changes to another table when a slot is free and nothing else can run, or when
-the waiting partitions pass their budget, or when [later jobs have long passed them](bugs/second-table-starves.md). So nothing changes while tables fit. Eviction needed no change:
+the waiting partitions pass their budget, or when [later work has long passed them](bugs/second-table-starves.md). So nothing changes while tables fit. Eviction needed no change:
 the least recently used table is now the one that is needed last.
 
 The budget is what memory leaves, or eight times the tables' size within a quarter of the disk. Spilling a

@@ -7,8 +7,6 @@ from simulator import workloads
 from slackwater.config.limits import MIB
 from slackwater.protocol.clients import Submit
 
-STARVES = pytest.mark.xfail(strict=True, reason="journal/bugs/stream-of-calls-starves-a-table.md")
-
 
 def share_one_job(client):
     change, jobs = client.change, []
@@ -16,13 +14,13 @@ def share_one_job(client):
     def change_as_a_call(message):
         if isinstance(message, Submit):
             jobs.append(message.job)
-            message.job = jobs[0]
+            message.job, message.job_steps = jobs[0], 0
         change(message)
 
     client.change = change_as_a_call
 
 
-@pytest.mark.parametrize("is_one_job", [False, pytest.param(True, marks=STARVES)])
+@pytest.mark.parametrize("is_one_job", [False, True])
 @pytest.mark.parametrize(("rare", "size"), [(20, MIB // 2), (100, 1000)], ids=["backlog", "lane"])
 def test_endless_calls_for_one_table_do_not_starve_another(rare, size, is_one_job):
     stage, ended = Stage(1), []

@@ -2,7 +2,7 @@
 
 In key order, each partition would take every table in turn, and load it again. So a task whose
 table would push another out is *set aside*, and the worker goes on with the tables that it has.
-When it runs out of those tasks, or the partitions that wait take too much room, or later jobs have
+When it runs out of those tasks, or the partitions that wait take too much room, or later work has
 passed them for long, it *changes* to one more table, for all that has been set aside. Tables that
 fit leave the order as it is. See journal/several-tables.md.
 """
@@ -40,11 +40,17 @@ def tables_of(task: Task) -> Tables:
 
 
 def patience(size: int) -> float:
-    """Seconds for which later jobs may pass a task, to spare loading tables of this size.
+    """Seconds for which later work may pass a task, to spare loading tables of this size.
 
     It is about ten times as long as the loading.
     """
     return max(size / BYTES_A_SECOND, LEAST_PATIENCE)
+
+
+def came_together(task: Task, other: Task) -> bool:
+    """In one batch or one graph, which ends. Any other job may grow for ever."""
+    job = task.group.job
+    return task.batch is other.batch or (job is other.group.job and job.declared > 0)
 
 
 def _is_shared(result: Result) -> bool:
@@ -209,7 +215,7 @@ class Grouped(Queue):
         return self._overdue(None) or self._best_change()
 
     def _overdue(self, head: Task | None) -> Tables | None:
-        """Those that have waited longest, if later jobs, which may never end, still pass them."""
+        """Those that have waited longest, if later work, which may never end, still passes them."""
         if (tables := next(iter(self._aside), None)) is None:
             return None
         if self._cluster.now < self._since[tables] + patience(self.shelf.size):
@@ -219,7 +225,7 @@ class Grouped(Queue):
             return None
         passing = head or next(reversed(self.shelf.worker.assigned.values()), task)
         is_later = rank(passing) > max(rank(task), self._changed_until)
-        return tables if is_later and passing.group.job is not task.group.job else None
+        return tables if is_later and not came_together(passing, task) else None
 
     def _sets_aside(self, task: Task) -> bool:
         tables = tables_of(task)

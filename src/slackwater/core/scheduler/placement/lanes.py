@@ -13,7 +13,7 @@ from slackwater.config.limits import LONGEST_RUN
 from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs
 from slackwater.core.scheduler.placement.constraints import avoids
 from slackwater.core.scheduler.placement.estimate import ending, missing_bytes
-from slackwater.core.scheduler.placement.grouping import Shelf, patience
+from slackwater.core.scheduler.placement.grouping import Shelf, came_together, patience
 from slackwater.core.scheduler.placement.pacing import last_use
 from slackwater.core.scheduler.placement.queues import Queue, priority, rank
 from slackwater.core.scheduler.placement.shares import Share, Shares, UserShare
@@ -48,7 +48,7 @@ class Lane(Queue):
         # Runs are dealt in rounds, so that the last are equal and need no stealing. [nightly]
         self.dealt = 0  # tasks, in this round
         self.served = 0  # slots of the workers that took them
-        self.passed_at: float | None = None  # first by a later job, since a worker took from it
+        self.passed_at: float | None = None  # first by later work, since a worker took from it
 
     def foreseen(self, head: Task) -> int:
         """The tasks of this round and all later ones."""
@@ -155,9 +155,9 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         return best and self._unless_overdue(best, heads[0])
 
     def _unless_overdue(self, best: Choice, earliest: Choice) -> Choice:
-        """Later jobs may never end, so they pass a lane that nobody serves only for a while."""
+        """Later work may never end, so it passes a lane that nobody serves only for a while."""
         lane, now = earliest[0], self._cluster.now
-        if best[1].group.job is earliest[1].group.job:
+        if came_together(best[1], earliest[1]):
             return best
         lane.passed_at = now if lane.passed_at is None else lane.passed_at
         size = sum(each.size for each in {*lane.hot, *best[0].hot})
