@@ -37,6 +37,7 @@ processes as cores.
 | [A task process began too large](bugs/task-process-begins-too-large.md) | The product | Fixed |
 | `test_streaming.py` counted a shared client's futures, and the count never came back | Likely a test: earlier tests' futures may go meanwhile. Not reproduced | It compares the keys |
 | [An edit just after a submission reached the job](bugs/prompt-edit-reaches-a-job.md) | The product | Open. That check is an expected failure of its own |
+| [A dataset was confirmed before the store had its stamp](bugs/dataset-is-confirmed-before-its-stamp.md), and a test took an earlier stamp for it | The product | Fixed, and the test no longer waits |
 | Dask's threads shared a plugin's SQLite connection | A test | A lock |
 | Scripts got `WrongToken` from the shared cluster, in one run | Not shown. No test leaves a token set, which is now checked. A scheduler in another network namespace can publish one under the same port | They are given the token |
 | A stuck task's neighbours in `test_board.py` had not ended after 120 s, in one run | Not traced. It passed 48 of 48 times, four at once on two busy cores | None |

@@ -137,10 +137,7 @@ def test_an_old_state_folder_deletes_nothing_that_a_later_one_published(folder, 
         cluster.scale(0)
     shutil.copytree(tmp_path / "right", tmp_path / "old")
     with start("right") as cluster, Client(cluster, set_as_default=False) as client:
-        stamps = f"{folder.root}/*/stamp-*"
-        before = folder.files.glob(stamps) and folder.files.cat(stamps)
         client.publish_dataset(later=client.get_dataset("noise"))
-        eventually(lambda: folder.files.glob(stamps) and folder.files.cat(stamps) != before)
     with start("old") as cluster, Client(cluster, set_as_default=False) as client:
         client.unpublish_dataset("noise")
         assert eventually(lambda: client.ask("unclaimed"))["the store"] > MIB

@@ -108,6 +108,12 @@ class Recipe(Question):
     origin: bool
 
 
+class Stamped(Question):
+    """Is answered once the store can show a folder that lacks this dataset to be old."""
+
+    dataset: str
+
+
 class Datasets(Question):
     pass
 
@@ -230,6 +236,7 @@ VERBS: dict[str, type[Question]] = {
     "give_up": GiveUp,
     "unclaimed": Unclaimed,
     "delete_unclaimed": DeleteUnclaimed,
+    "stamped": Stamped,
     "cancel_job": CancelJob,
     "resume_job": ResumeJob,
     "script": Script,

@@ -159,7 +159,7 @@ class Questions:
         cluster = self._cluster
         if (what := _FOR_OPERATORS.get(type(question))) and not asker.operator:
             raise OrderFailed(f"only an operator, with the cluster's own token, can {what}")
-        while cluster.recovering and not isinstance(question, q.Status):
+        while cluster.recovering and not isinstance(question, q.Status | q.Stamped):
             yield
         while isinstance(question, q.Dataset) and self._names.awaits_witnesses:
             yield
@@ -232,6 +232,8 @@ class Questions:
                 return list(self._durable.datasets)
             case q.Dataset():
                 return self._dataset(question)
+            case q.Stamped(name):
+                return self._stamped(name)
             case q.Replicate():
                 return self._replicate(asker, question)
             case q.Rebalance():
@@ -309,6 +311,12 @@ class Questions:
             results = self._engine.with_contents(self._cluster.results(dataset.keys))
             self._engine.second_runs.restored.asked_for(results)
         return dataset.keys, dataset.description
+
+    def _stamped(self, name: str) -> Generator[None, None, None]:
+        engine = self._engine
+        if engine.storing.is_on and (found := self._durable.datasets.get(name)):
+            results = engine.with_contents(self._cluster.results(found[1].keys))
+            yield from engine.storing.await_stamp(results)
 
     def _replicate(self, asker: Session, question: q.Replicate) -> Order:
         cluster, user = self._cluster, asker.principal

@@ -16,7 +16,7 @@ from slackwater.core.scheduler.storing.deposits import Deposits, can_be_stored
 from slackwater.core.scheduler.storing.last_copies import LastCopies
 from slackwater.core.scheduler.storing.rows import Rows
 from slackwater.core.scheduler.storing.upkeep import Upkeep
-from slackwater.core.scheduler.storing.witness import Witness
+from slackwater.core.scheduler.storing.witness import AWAITED_SECONDS, Witness
 from slackwater.core.scheduler.tasks.absences import Absences
 from slackwater.core.scheduler.tasks.inventories import Claims
 from slackwater.core.state.cluster import Cluster
@@ -97,6 +97,17 @@ class Storing:
             if self.rows.first:  # or else it is only being read back
                 self._unstored += len(keys)
                 self.rows.stamp()
+
+    def await_stamp(self, published: Iterable[Result]) -> Iterator[None]:
+        """An old folder may know these results' objects, and only the stamp keeps it from deleting
+        them. A store that is failing or silent does not stop publishing."""
+        cluster, witness, stamp = self._cluster, self._witness, self._objects.store.stamp
+        if not any(each.key in self._objects.by_key for each in published):
+            return
+        deadline = cluster.now + AWAITED_SECONDS
+        while witness.told < stamp and not self.upkeep.error and cluster.now < deadline:
+            witness.cycle()
+            yield
 
     def takes_from(self, worker: Worker) -> bool:
         """Whether a worker that is leaving has more to give it."""

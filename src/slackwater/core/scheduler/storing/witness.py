@@ -23,7 +23,7 @@ class Witness:
         self._cluster = cluster
         self._errands = errands
         self._is_old = is_old
-        self._found = self._told = 0
+        self._found = self.told = 0
         self._due = self._news_due = 0.0
         self.knows_later = False  # folders than this one
 
@@ -42,7 +42,7 @@ class Witness:
 
     def cycle(self) -> None:
         cluster, store = self._cluster, self._cluster.objects.store
-        if cluster.now < self._due or (self.has_answered and store.stamp == self._told):
+        if cluster.now < self._due or (self.has_answered and store.stamp == self.told):
             return
         verb, stamp = ("stamp", store.stamp) if self.has_answered else ("compare", self._found)
         self._due, errand = float("inf"), Errand(verb, stamp=Stamp(store.folder, stamp))
@@ -53,7 +53,7 @@ class Witness:
         if is_later and not self.has_answered:
             self._is_old()
             self.knows_later = True
-            self._told = self._found  # so the later stamp stays
+            self.told = self._found  # so the later stamp stays
         self.has_answered |= is_later or not error
         if errand.stamp and errand.verb == "stamp" and not error:
-            self._told = errand.stamp.value
+            self.told = errand.stamp.value
