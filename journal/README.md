@@ -31,6 +31,8 @@ since. Many end with "The rules in detail", which is kept current. [The docs](..
 | [a-process-remembers](a-process-remembers.md) | Counting all that a process has looked at | |
 | [one-version-of-a-module](one-version-of-a-module.md) | Running a module as it was at the submission | |
 | [resuming-scripts](resuming-scripts.md) | A restarted script resumes whole, or starts over whole | |
+| [a-job-carries-its-modules](a-job-carries-its-modules.md) | Sending a job's own modules along with it | |
+| [cache-asks-the-workers](cache-asks-the-workers.md) | The workers' packages, and a folder's objects, in a cached name | |
 
 ## The scheduler
 
@@ -53,12 +55,17 @@ since. Many end with "The rules in detail", which is kept current. [The docs](..
 | [one-task](one-task.md) | The latency of `submit(...).result()` | |
 | [placement](placement.md) | Where tasks run, and what each rule gains | Its last section revises the earlier ones' windows, runs and guesses at a wait |
 | [tuned-rules](tuned-rules.md) | Tuned rules that the manual leaves out | |
-| [sick-machines](sick-machines.md) | Giving slow machines less work, and finding a slow link in an exchange | |
+| [sick-machines](sick-machines.md) | Giving slow machines less work, and finding a slow link in an exchange | Its rescue of an exchange, by [one-verdict](one-verdict.md) |
 | [gangs-and-resources](gangs-and-resources.md) | Tasks that need more than a slot | |
 | [full-cluster](full-cluster.md) | Quotas, and who gets the last of the room | |
 | [giving-up-for-room](giving-up-for-room.md) | When a job is given up for want of room | |
 | [wide-night](wide-night.md) | A join of 300,000 files | |
 | [tails](tails.md) | Reads that nobody stole, and levelling by machine | |
+| [routine-reports](routine-reports.md) | The scheduler's core in the lake night | |
+| [windows-and-a-late-scheduler](windows-and-a-late-scheduler.md) | Queues that cover the scheduler's round trip | |
+| [one-verdict](one-verdict.md) | One account and one verdict for each machine | |
+| [spare-runs](spare-runs.md) | Making a kept part again for a late machine | |
+| [crawling-machines](crawling-machines.md) | Tasks on a machine that crawls | |
 
 ## Copies and spilling
 
@@ -82,6 +89,7 @@ since. Many end with "The rules in detail", which is kept current. [The docs](..
 | [settling](settling.md) | Letting users and their hot tables settle on workers | |
 | [store](store.md) | A holder that outlasts workers | |
 | [many-small-inputs](many-small-inputs.md) | Fetching tiny inputs from hundreds of workers | |
+| [several-tables](several-tables.md) | Hot tables that don't fit together | |
 
 ## Joins, sorts and rechunks
 
@@ -103,6 +111,7 @@ since. Many end with "The rules in detail", which is kept current. [The docs](..
 | [group-by-kernels](group-by-kernels.md) | Numbering and adding up a group-by's rows | |
 | [text-kernels](text-kernels.md) | Numbering and sorting text | |
 | [several-links](several-links.md) | Several links to each holder of a shuffle's blocks, and what limits a join | |
+| [fewer-links](fewer-links.md) | Tiny fetches without links, and one crossing for a second shuffle | |
 
 ## Task processes
 
@@ -136,6 +145,7 @@ since. Many end with "The rules in detail", which is kept current. [The docs](..
 | [imports-ahead](imports-ahead.md) | Importing libraries ahead of a new worker's tasks | |
 | [actors](actors.md) | Actors | |
 | [slots-and-gpus](slots-and-gpus.md) | Tasks that take several slots, or a GPU | |
+| [warm-heaps](warm-heaps.md) | What a worker spends on a file, beyond the libraries | |
 
 ## Second runs and effects
 

@@ -6,7 +6,7 @@ them sets the night's length? One machine can't run 2,000 real workers with pand
 
 **The answer.** The night takes **120 s, against a limit of 15**. Workers compute for a third of that.
 For most of the rest they wait: for a broadcast, for the last few machines of each phase, and at three
-barriers in a row. So coordination comes before any more work on kernels. [A later run](#the-third-run) took 147 s.
+barriers in a row. So coordination comes before any more work on kernels. [A later run](#the-third-run) took 147 s, and [the latest](#the-fifth-run) 73.
 
 ## Method
 
@@ -179,7 +179,79 @@ The last figure is what the others leave. Each size has been run once, on hosts 
 disks are real and machines differ? One machine shows neither a link's limit nor a slow neighbour. Twenty machines of eight workers is the
 smallest fleet on which shuffles go by machine and the goals for sick machines were set. The old build runs in turn with the new.
 
+Each row is one set of machines, and each figure one run. Every row of every answer was right.
+
+| Build | The lake night, 168 workers | `ffbfe4f5` there | Two shuffles, 160 workers | `ffbfe4f5` there |
+|---|---|---|---|---|
+| `5f49bce7` | 61.8 | 92.4, 65.5 | | 66.2, 68.0 |
+| `4c8839cd` | 53.5 | 52.1 | 62.9 | 57.8 |
+| `dbe87ec0`, and `7a281b4b` for the lake | 56.7 | 57.6 | 49.1 | 66.5 |
+| `59b0eff5` | | | 59.4 | |
+
+**At this size the lake night has gained nothing that one run can show.** It is bound by CPU for each file, and [that](warm-heaps.md) fell by
+little. The 92.4 was a real tail: one host took half of a machine's cores during scoring, and copying its parts away was slower than waiting.
+In the second row, 2.5 s were a client that read all of pandas as its own modules, and a healthy machine was called sick. Both are fixed.
+[The manual](../docs/real-machines.md#sick-machines) has the runs with faults. Their first tries took 125 s for the slow link, and 161 for the bucket.
+
+Small jobs beside the shuffles did not get back to the 0.2 s of `5f49bce7`, on other machines. Their slowest 1% took 0.30 to 0.46 s with
+no fault, and 0.28 to 0.55 at `ffbfe4f5`. That was not traced.
+
 ## The fourth run
 
 **The question.** Twenty machines show no tail, no wide gather and no busy scheduler, so they can't show whether those are gone. What sets the
 night's length on 2,000 workers now?
+
+**The scheduler does: 126.9 s at `11806d5e`, against a limit of 16.4.** Its host took 3.6 of its machine's 8 cores throughout, so the 75% that it
+showed was all that it could get. It needed about 80 core-seconds. Workers then waited 0.5 to 2.5 s for each next task, and their cores were 35 to
+50% busy from 20 s on. One machine's disk hung at 60 s. The table went with it, and was made again 17 s late, which held up the spare runs.
+
+| Phase | Half, 90%, last | Slots | Workers' cores busy | Disks busy | MB/s a machine sends | Scheduler busy |
+|---|---|---|---|---|---|---|
+| List, plan, import | First task at 6.2 | No task | 49% | 6% | 0 | 26% |
+| Read, merge, keep | 54.9, 68.1, 69.0 | 43% run, 15% wait for copies, 42% have no task | 37% | 14% | 17 | 68% |
+| Group and fit | 78.8, 80.0, 82.1 | 2% run, 34% wait for copies, 63% have no task | 19% | 3% | 6 | 57% |
+| Score and write | 120.9, 124.1, 127.0 | 69% run, 2% wait for copies, 29% have no task | 32% | 8% | 12 | 70% |
+
+We first read the 75% as a scheduler with time to spare, and blamed the limit on workers that are served in one turn. Lifting that gained
+nothing on stand-ins. [Deeper windows](windows-and-a-late-scheduler.md) and [resting surveys](routine-reports.md) did.
+
+## The fifth run
+
+**The question.** With those, and a scheduler that has its core, what is left?
+
+**It took 73.0 s at `c2faaca1`, against a limit of 16.3.** That is one run, on 1,984 workers, since two machines could not be set up. Every row was
+right, no worker was lost or suspended, and the fullest held 1,512 of its 1,536 MiB. The longest stall was 0.3 s.
+
+**The scheduler had the fastest of eight machines,** by a loop of 3 s, which ran 1.5 times as fast there as on their median. No earlier run
+chose. The old build did not run on these machines either. So the gain from 120 to 147 s is partly that machine's, and we can't say how much.
+
+| Phase | Half, 90%, last | Slots | Workers' cores busy | Disks busy | MB/s a machine sends | Scheduler busy |
+|---|---|---|---|---|---|---|
+| List, plan, import | First task at 2.8 | No task | 80% | 11% | 0 | 26% |
+| Read, merge, keep | 33.5, 34.7, 40.1 | All run, and some are lent. 16% wait for copies | 68% | 21% | 22 | 72% |
+| Group and fit | 48.6, 49.2, 50.6 | 3% run, 36% wait for copies, 61% have no task | 20% | 2% | 22 | 41% |
+| Score and write | 71.8, 72.4, 73.1 | All run, and some are lent | 58% | 16% | 8 | 70% |
+
+| Seconds | Third run | What the fleet does | Why |
+|---|---|---|---|
+| 0 to 4 | 0 to 16, with the next | Waits | The listing, and one worker reads and indexes the table |
+| 4 to 8 | | Waits for the table | Nine in ten have it at 7.7 s, and the last at 12.4 |
+| 8 to 35 | 16 to 51 | Reads. Machines are 3 to 9% idle until 32 s | |
+| 35 to 44 | 51 to 56 | **Tail:** the last reads, their totals, and the last regroupings | The last tenth's cores were 8% slower, and they waited 4.6 slot-seconds more for copies. Regroupings held slots for 7,954 s, to work for 658 |
+| 44 to 49 | 56 to 69 | Shuffles the totals | 6,238 slot-seconds of waiting, for 432 of work |
+| 49 to 52 | 69 to 91 | Eight tasks run, and the client submits the scores | |
+| 52 to 72 | 91 to 129 | Scores. Machines are 2 to 6% idle until 68 s | 2,081 tasks ran again, as [spare runs](spare-runs.md) or for them |
+| 72 to 73 | 129 to 147 | The second tail | |
+
+From 90% to the last machine, the two tails are 5.4 and 0.7 s.
+
+### What stands in the way now
+
+| Seconds above the limit | Cause | The measurement |
+|---|---|---|
+| 31 | CPU for each file | Reading and scoring take 47 s with cores nearly full. 168 workers take as long for as many files each. The stand-in bucket and the audit of memory use about an eighth of those cores |
+| 17 | The group-by's four barriers, each with its tail and round trips to the scheduler | From 36 to 52 s, cores are 46 to 82% idle |
+| 8 | The start: listing, one read, one broadcast | Reading files meanwhile needs the fused chain cut, which is a rewrite of the graph |
+
+So 50 s can't be had from coordination alone: with no waiting at all, the night would take about 50. The scheduler is next, at 70 to 85% of a
+fast core while the fleet computes.

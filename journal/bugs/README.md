@@ -6,38 +6,27 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 Worst first.
 
-- [A write that runs inside a failed job's task overwrites the rerun](write-inside-a-task-names-no-target.md)
-- [A killed run's request can arrive late through any client but s3fs's](killed-runs-request-through-arrow.md)
-- [A restarted script skips its writers if it clears over a connection that is not seen](scripts-other-connections-are-unseen.md)
 - [A resumed script that reads how much is left takes finished tasks for the rest](resumed-script-counts-what-is-left.md)
 - [A script that starts over repeats files that its tasks name at random](starting-over-repeats-a-random-name.md)
-- [A restarted script's plugin clears its tasks' rows before the script is refused](plugin-clears-before-it-is-judged.md)
 - [A script that has ended runs again if its end was never reported](ended-script-runs-again.md)
 - [The guard's stop cuts short a write of a program that lacks the gate](unhooked-program-is-cut-short.md)
 - [Two old standbys believe an etcd that is as old, under a new name](two-old-folders-and-an-old-etcd.md)
 - [A folder that is rolled back unmarked can hide a later standby](unmarked-old-folder-hides-a-later-standby.md)
+- [A restarted script's set-up clears its tasks' table before the script is refused](set-up-clears-a-table-before-it-is-judged.md)
+- [A script that starts over repeats an update that goes by way of a backup](update-through-a-backup-is-repeated.md)
 - [Bits that flip in a page file change a paged task's memory](damaged-page-file-goes-unnoticed.md)
-- [A worker that first imports a module after an edit gives the new version to an older job](late-worker-imports-a-later-edit.md)
-- [An edit of a module just after a job's submission can reach that job](prompt-edit-reaches-a-job.md)
-- [The tasks that a task submits run a later edit of a module than it does](tasks-own-tasks-run-a-later-edit.md)
-- [A module that set-up imported from the workers' disk keeps its old version after `restart`](set-ups-module-keeps-its-old-version.md)
-- [A job runs the module that the job before it generated](job-keeps-the-last-jobs-generated-module.md)
-- [The cache misses a change to a package that is installed only on the workers](cache-misses-the-workers-own-packages.md)
-- [The cache keeps an answer for a bucket's folder that changed while its job waited](cache-keeps-an-object-that-came-and-went.md)
 - [Arrow's chunks can still differ from one machine's](arrow-chunks-still-differ.md)
+- [`restart` misjudges whose a set-up's module is, if its name was worked out](restart-misjudges-whose-a-module-is.md)
+- [A module that a running task has rewritten is run in its old version by other tasks](running-tasks-module-is-not-seen.md)
+- [An edit of a module that the client did not read can reach a job that is under way](edit-of-a-module-that-the-client-lacks.md)
+- [Outside S3, the cache keeps an answer for a folder that changed while its job waited](cache-keeps-a-passing-object-outside-s3.md)
 - [A restore revives a token that was ended after the backup](restore-revives-ended-token.md)
-- [A restore undoes `user set`](restore-undoes-user-set.md)
 - [Many threads whose page faults are not counted can pass a small cap](uncounted-threads-pass-the-cap.md)
-- [`--max-slots` is passed while a worker is cut off](max-slots-is-passed-when-a-worker-is-cut-off.md)
-- [A machine with a very slow link is given up one worker at a time](slow-link-is-given-up-piecemeal.md)
-- [A machine that reaches the scheduler, but few peers, stalls every shuffle](half-cut-machine-stalls-shuffles.md)
-- [A shuffle piles up on the few machines that still reach a half-cut one](half-cut-machine-piles-up-a-shuffle.md)
-- [A hot table behind a slow link leaves the other machines idle](table-behind-a-slow-link.md)
-- [A running task stays on a machine that begins to crawl](crawling-machine-keeps-its-tasks.md)
-- [A machine with no route to the bucket still fails a job that uses Arrow's own S3 client](arrow-without-its-bucket.md)
+- [A full worker starts a base process with no room reserved for it](base-starts-with-no-room.md)
 - [With two zones, losing the scheduler's zone kills the other's running tasks](losing-the-small-zone-kills-the-large-zones-tasks.md)
-- [Hot tables that don't fit together are loaded again for most tasks](several-hot-tables-are-reloaded.md)
-- [A star join reads its tables from disk for every partition](star-join-reloads-its-tables.md)
+- [A link that is ten times slower sets the pace of a shuffle that has begun](tenfold-slower-link-gets-no-verdict.md)
+- [An array's steps take all their tables in one task](arrays-steps-keep-their-tables-together.md)
+- [A sick machine's result is made again, though a healthy worker has fetched it since](sound-copy-calls-off-no-run.md)
 - [With a tied plugin, a call waits for the running task, and two tasks that meet unseen never end](tied-plugin-holds-up-a-call.md)
 - [With a tied plugin, tasks that start tasks fail once every worker has one waiting](tied-plugin-fails-nested-tasks.md)
 - [With a tied plugin, a job that imports numba makes jobs with other variables fail](tied-plugin-refuses-a-second-job.md)
@@ -46,15 +35,11 @@ Worst first.
 - [A small script can be killed for memory on a small, busy worker](script-is-refused-though-it-fits.md)
 - [Shuffles in a row fail under constant losses, with little disk and no store](shuffles-with-little-room-never-end.md)
 - [A loop of persists keeps every task, if the state folder has no room for its results](large-loop-keeps-every-task.md)
-- [A task that replaces a file and reads it back keeps its script from starting over](reading-a-replaced-file-back-fails-a-restart.md)
-- [A script that only reads pages through httpx's `AsyncClient` fails at its restart](reading-through-async-httpx-fails-a-restart.md)
-- [A deployment fails a job's later import of a module that it left the same](redeploy-fails-an-unchanged-module.md)
-- [A task that a client holds may not write while its dropped parent runs](held-child-may-not-write.md)
-- [An overwrite raises the error of a persisted partition that it does not write](unused-partition-fails-an-overwrite.md)
 - [An actor can't import its job's packages in a call from outside that job](actor-loses-its-jobs-packages.md)
 - [An actor's thread has no default client between calls](actors-thread-has-no-client-between-calls.md)
 - [The first `user add` ends Optuna storages that were given an object](first-user-ends-a-running-study.md)
 - [Off Linux, a local scheduler refuses a dataframe that is already planned](laptop-refuses-a-planned-frame.md)
+- [Some scripts are refused a restart that would have done no harm](harmless-restarts-are-refused.md)
 - [A stored partition that is larger than the cap is loaded whole, and paged, by every task that takes it](stored-partition-is-paged-by-every-task.md)
 - [A large inventory takes more than one policy cycle](large-inventory-takes-cycles.md)
 - [Tasks with side effects that wait for each other are held up in turn](writers-that-meet-wait-in-turn.md)
@@ -100,6 +85,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A teardown without rows, or one that moves or deletes objects, wipes another's rows](a-teardown-without-rows-wipes-a-key.md)
 - [`release` leaves a lock held, if an earlier task ended while holding it through the same object](abandoned-lease-is-released-again.md)
 - [An abandoned job's writer replaced the next job's file](abandoned-writer-overwrites-the-next.md)
+- [A killed script's task began its write after the rerun had succeeded](absent-clients-task-writes-after-the-rerun.md)
 - [A result was given up after 30 s though its holder came back](absent-result-is-given-up.md)
 - [Workers flooded the name server while the scheduler was away](absent-scheduler-floods-dns.md)
 - [A scheduler that is away for 20 s makes healthy tasks return wrong totals, or repeat rows](absent-scheduler-spoils-tasks.md)
@@ -124,6 +110,8 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`to_hdf` raises under `repeatable` or `once`](annotated-to-hdf-raises.md)
 - [An annotation was lost between two rechunks](annotation-is-lost-between-two-rechunks.md)
 - [`dask.annotate` around `submit` and `map` was ignored](annotations-around-submit-are-dropped.md)
+- [One client's `restart` and `run` wipe a module that only the workers have](anothers-restart-wipes-a-workers-only-module.md)
+- [One client's `restart` and `run` wipe another's set-up](anothers-restart-wipes-set-up.md)
 - [Dask's writers that append repeated rows when their task ran again](appending-writers-repeat-rows.md)
 - [Appends of over 1 MiB tear each other](appends-are-made-in-pieces.md)
 - [Each task's copy of an argument deletes its files](argument-copies-delete-its-files.md)
@@ -137,6 +125,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An Arrow table that one task destroyed crashed the next](arrow-self-destruct-crashes-next-task.md)
 - [A heavy key that repeats Arrow's own text was not sliced](arrow-text-is-not-sliced.md)
 - [An output with over 2 GiB of Arrow text could not be joined](arrow-text-overflows-its-offsets.md)
+- [A machine with no route to the bucket still fails a job that uses Arrow's own S3 client](arrow-without-its-bucket.md)
 - [A free lock that set-up made says that it is held](asking-takes-a-shared-lock.md)
 - [An actor's `async` methods lost their background work](async-actor-loses-its-loop.md)
 - [`client.datasets[name] = value` publishes nothing with an asynchronous client](async-datasets-store-nothing.md)
@@ -177,6 +166,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A cached step of a dataframe changed the order of rows](cache-changes-the-order-of-rows.md)
 - [The cache gave the answer of another upload](cache-gives-another-uploads-answer.md)
 - [After a takeover, the cache found results whose files had been deleted](cache-hits-deleted-results-after-a-restart.md)
+- [The cache keeps an answer for a bucket's folder that changed while its job waited](cache-keeps-an-object-that-came-and-went.md)
 - [The cache keeps an answer whose set-up or object changed after it was named](cache-keeps-what-changed-after-its-name.md)
 - [The cache missed a file that `run` or a plugin had loaded](cache-misses-a-file-that-set-up-loads.md)
 - [The cache missed a change to a file that a reader fetched from a web server](cache-misses-a-readers-web-file.md)
@@ -185,6 +175,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [The cache gave an old answer when it had not found a task's file](cache-misses-paths-that-it-cannot-find.md)
 - [The cache misses failed imports, C libraries, archives and some web pages](cache-misses-some-looks.md)
 - [The cache missed two inputs that had traded places](cache-misses-swapped-inputs.md)
+- [The cache misses a change to a package that is installed only on the workers](cache-misses-the-workers-own-packages.md)
 - [The cache misses what a process has kept from an earlier task](cache-misses-what-a-process-has-kept.md)
 - [A single CSV behind a cache lost rows](cached-csv-loses-rows.md)
 - [A task's writes to set-up's HDF5 file are lost](cached-hdf5-writes-are-lost.md)
@@ -192,6 +183,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A model that tasks had cached got no holder, and half of the slots stayed idle](cached-model-gets-no-holder.md)
 - [A read through a cache gave rows from before the script's own write](cached-read-misses-own-write.md)
 - [A writer under `cache` and `repeatable` cleared its folder, and wrote nothing](cached-repeatable-writer-writes-nothing.md)
+- [The forks for cached tasks each import pandas again](cached-tasks-forks-import-libraries.md)
 - [A done-callback that waits on `get_executor()` stops every callback of its client](callback-on-executor-deadlocks.md)
 - [Cancelling a new collection destroyed the persisted one that it passed on](cancel-destroys-the-input.md)
 - [Cancelling a frame that was persisted twice leaves the first `persist` running](cancel-leaves-first-persist-running.md)
@@ -208,6 +200,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Cancelling one output interrupted another that was only released](cancel-of-one-output-stops-released-ones.md)
 - [`slackwater cancel` spared tasks whose futures had been dropped](cancel-stops-nothing.md)
 - [`async for` over `as_completed` loses a result when a step is cancelled](cancelled-anext-drops-result.md)
+- [A released call writes on top of the same call made again](cancelled-call-overwrites-its-repeat.md)
 - [A cancelled run committed half an object, through a future that was cancelled with it](cancelled-future-unwinds-a-stopped-run.md)
 - [A cancelled `await queue.get()` reordered a queue](cancelled-get-reorders-a-queue.md)
 - [A task that was cancelled after it had failed runs when its input is retried](cancelled-task-runs-after-a-retry.md)
@@ -242,6 +235,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A copy that had to be made kept a worker's tasks from ever starting](copy-spills-queued-inputs.md)
 - [A costly result did not get its second copy back](costly-result-stays-on-one-machine.md)
 - [A crashed task left a program that had a session of its own](crashed-task-leaves-its-program.md)
+- [A running task stayed on a machine that began to crawl](crawling-machine-keeps-its-tasks.md)
 - [A large CSV file sorted the categories that the user gave](csv-batches-sort-given-categories.md)
 - [Ctrl-C left a lock held, and `release()` did not free it](ctrl-c-leaves-a-lock-held.md)
 - [On Python 3.14, Ctrl-C can stop a client for good](ctrl-c-stops-a-client-on-3-14.md)
@@ -264,6 +258,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Six of Dask's own tests failed on its cache of divisions](dasks-cache-of-divisions-has-no-length.md)
 - [A script's dataclass had no required fields in tasks](dataclass-loses-missing.md)
 - [A dataset stays failed after its team's workers return](dataset-fails-while-its-team-is-away.md)
+- [A dataset is confirmed before the store has its stamp](dataset-is-confirmed-before-its-stamp.md)
 - [A published result never reaches the store if its holders lack the mount](dataset-on-an-unmounted-worker-is-never-stored.md)
 - [A worker that could open no connection hung every shuffle](deaf-worker-hangs-shuffle.md)
 - [A task's decimal context reaches another client's tasks](decimal-context-reaches-another-client.md)
@@ -282,10 +277,12 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [256 results that can't move keep all later ones on a retiring worker](drain-stops-at-unmovable-results.md)
 - [Calls of an actor were skipped with no word while the state disk was full](dropped-actor-calls-fail-silently.md)
 - [An actor's dropped call fails silently, after another's argument has crashed](dropped-call-is-silent-after-a-crashed-argument.md)
+- [A machine whose packets to the bucket were dropped kept its tasks for minutes](dropped-packets-wait-out-timeouts.md)
 - [A call to DuckDB keeps its caller's deleted variables alive](duckdb-call-keeps-deleted-variables.md)
 - [DuckDB in set-up hung later tasks](duckdb-from-set-up-hangs-tasks.md)
 - [A sentinel is found only in the result that was loaded last](each-result-has-its-own-sentinel.md)
 - [A new worker's processes each keep their own copy of pandas and Dask](each-slot-keeps-its-own-libraries.md)
+- [Each `submit` sends the user's source again](each-submit-sends-its-kit-again.md)
 - [An earlier task's signal handler let SIGTERM cut a later task's output](earlier-handler-lets-a-signal-cut-output.md)
 - [A driver's client that connects before its script is adopted outlives its run](early-driver-outlives-its-run.md)
 - [`nodes` with no name, started before its last start has exited, strands that one's results](early-nodes-strands-spill.md)
@@ -294,6 +291,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A replaced task process tears down a plugin that is still in use](early-teardown-breaks-live-plugin.md)
 - [Some plugins are torn down with a task process, while others use their files](early-teardown-of-what-cannot-wait.md)
 - [An early teardown still finds what it has removed](early-teardown-sees-what-it-removed.md)
+- [An edit long after `restart` fails every task of a client with a plugin](edit-after-restart-fails-tasks.md)
 - [An edit of an empty module fails a job that waits](edit-of-an-empty-module-fails-a-job.md)
 - [A task misses an edit to a class's large table](edit-to-large-class-data-is-missed.md)
 - [An edited function did not reach tasks](edited-function-misses-tasks.md)
@@ -375,6 +373,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An actor's finished call could raise `DataLost`](finished-call-is-lost-with-the-scheduler.md)
 - [A finished job's tasks run again only so that their results can be saved](finished-job-runs-again-for-its-saves.md)
 - [A script that had exited ran again after a long outage](finished-script-runs-again-after-an-outage.md)
+- [A task that sends through uvloop loses the end of what it sent](finished-task-loses-what-it-sent.md)
 - [A writer that had been reported finished ran again](finished-writer-awaits-its-save.md)
 - [A fired task lost its persisted argument when its client closed](fired-task-loses-persisted-input.md)
 - [A fired task's write is refused once its submitter's future is dropped](fired-write-of-a-dropped-task-is-refused.md)
@@ -407,6 +406,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A spill disk that was once full makes a later clean restart lose results](full-disk-loses-catalogue-rows.md)
 - [A scheduler that starts on a full disk of small blocks dies of SIGBUS](full-disk-of-small-blocks-ends-the-scheduler.md)
 - [A worker whose spill disk had filled went silent, and was given up](full-disk-silences-a-worker.md)
+- [A nearly full disk took its share of a night until its workers paused](full-disk-takes-its-share-until-it-pauses.md)
 - [A full worker's tasks start again elsewhere, unannounced](full-worker-repeats-a-task.md)
 - [An unmarked call's effect is repeated with the chain that it is fused into](fused-call-repeats-its-effect.md)
 - [`Future(key)` and a failed `retire` gave misleading errors](future-from-a-key.md)
@@ -429,6 +429,8 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Of two tasks that outgrow a worker together, one starts again](growing-task-repeats-side-effects.md)
 - [On crowded cores, a program with no gate passed its limit by up to 25 MiB](guard-is-slow-for-a-new-program.md)
 - [A task that is wrongly expected to be large never starts beside one that polls for it](guessed-need-starves-a-task.md)
+- [A shuffle piles up on the few machines that still reach a half-cut one](half-cut-machine-piles-up-a-shuffle.md)
+- [A machine that reaches the scheduler, but few peers, stalls every shuffle](half-cut-machine-stalls-shuffles.md)
 - [A generator whose state had been restored by hand was seeded afresh in each fork](hand-set-state-is-reseeded.md)
 - [An original is used half way through its second run, if both are on one worker](handed-over-original-diverges.md)
 - [A task that only made a hard link made it again](hard-link-is-no-side-effect.md)
@@ -436,7 +438,9 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An HDF append on a tight disk ruined the file](hdf-append-on-a-full-disk.md)
 - [A writer that is killed after its headers empties the object](headers-alone-empty-an-object.md)
 - [Tasks ran twice because a healthy machine was swamped](healthy-machines-have-tasks-remade.md)
+- [A task's heap gets no huge pages](heap-gets-no-huge-pages.md)
 - [A second restore deletes the unclaimed results that a restarted worker had inherited](heir-forgets-what-it-inherited.md)
+- [A task that a client holds may not write while its dropped parent runs](held-child-may-not-write.md)
 - [A held run's shared lock fails its second run](held-reader-fails-second-run.md)
 - [A result of an unseeded input can fail with `ResultDiverged`, though its copy has survived](held-result-is-withheld-though-it-survives.md)
 - [A cut-off worker's run keeps its locks, so the second run fails](held-run-keeps-its-locks.md)
@@ -476,6 +480,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`isin([1, None])` dropped the null rows of a large file](isin-with-none-drops-rows.md)
 - [The `FSSPEC_` variables of a job are ignored, once its worker has imported fsspec](job-ignores-its-fsspec-variables.md)
 - [A job is refused during a restart, after an upgrade was undone](job-is-refused-after-an-undone-upgrade.md)
+- [A job runs the module that the job before it generated](job-keeps-the-last-jobs-generated-module.md)
 - [A job runs an earlier job's copy of a module](job-runs-an-earlier-jobs-copy-of-a-module.md)
 - [An error in one joblib call cancels another in the same `parallel_config` block](joblib-call-cancels-another.md)
 - [joblib's later calls run without their job's variables and packages](joblib-calls-miss-their-variables.md)
@@ -491,6 +496,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Killing a worker's idle processes can fail the next task](killed-idle-processes-fail-a-task.md)
 - [A killed worker could ruin a netCDF file](killed-netcdf-writer.md)
 - [A killed run's request emptied a finished object](killed-runs-request-arrives-late.md)
+- [A killed run's request can arrive late through any client but s3fs's](killed-runs-request-through-arrow.md)
 - [A second run that was killed is not repeated if it falls to the original's holder](killed-second-run-is-skipped-at-the-holder.md)
 - [A killed worker left its tasks' programs running](killed-worker-leaves-its-programs.md)
 - [One call's arguments are copied apart through labels and slots](labels-and-slots-are-copied-apart.md)
@@ -523,6 +529,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task that finished before it was stored runs again if its client is late](late-clients-finishes-are-dropped.md)
 - [An argument's copy that outlives its task saves nothing](late-copy-saves-nothing.md)
 - [A large model after a shuffle stalls the scheduler](late-model-stalls-the-scheduler.md)
+- [A restarted worker could take a late answer by post for its own](late-posted-answer-taken-after-a-restart.md)
 - [A script that removes its tasks' files just before it is lost does not get them again](late-removal-is-not-reported.md)
 - [A worker that got a Service's new route late was given up after a restart](late-route-loses-a-worker.md)
 - [A needless second run replaced the last copy of a result](late-second-run-destroys-last-copy.md)
@@ -530,6 +537,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An unregistered plugin's slow teardown removes the next plugin's folder](late-teardown-removes-successors-folder.md)
 - [A late tick hides a connection's reset, and the task's own signal](late-tick-continues-an-ended-call.md)
 - [A worker that returns long after a restore stops new jobs](late-witness-stops-new-jobs.md)
+- [A worker that first imports a module after an edit gives the new version to an older job](late-worker-imports-a-later-edit.md)
 - [`scatter` and `replicate` could return with both copies on one machine](late-worker-misses-a-second-copy.md)
 - [A script that is cut short drops the fired tasks of one that it submitted](launchers-end-drops-childs-fired-tasks.md)
 - [After a change of the token, Slurm's new jobs were refused](launchers-keep-the-former-token.md)
@@ -538,6 +546,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A user at its least keeps the worker with the GPU](least-keeps-the-gpu-worker.md)
 - [A worker that leaves fails `register_plugin`](leaving-worker-fails-registration.md)
 - [A reader that held a file's lock lent its slot, and the job hung](lent-slot-never-comes-back.md)
+- [Levelling made the earliest machine the last](levelling-overfills-the-earliest-machine.md)
 - [dask-ml's searches, Prefect's flows and XGBoost's `predict` failed after one lost worker](libraries-diverge-after-a-lost-worker.md)
 - [An installed library keeps another job's version of a shipped package](library-keeps-another-jobs-package.md)
 - [A task's pandas options and Dask settings reach another client's tasks](library-options-reach-another-client.md)
@@ -581,6 +590,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task that filled 154 MiB on 32 threads was once refused under a cap of 256](margins-refuse-a-task-that-fills-a-reserve.md)
 - [A stored masked array lost its hard mask, or gained a mask](masked-arrays-change-when-stored.md)
 - [A rechunk of masked arrays was taken to differ when it was made again](masked-rechunk-diverges.md)
+- [`--max-slots` is passed while a worker is cut off](max-slots-is-passed-when-a-worker-is-cut-off.md)
 - [A tile's members failed together after two crashes](members-lose-their-checksums.md)
 - [An id that a task memoizes for a class is lost with no error](memoized-id-is-lost.md)
 - [A writing task that is too large is not always told the cap](memory-error-omits-the-cap.md)
@@ -646,6 +656,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An operator's `client.run` inserts its rows into SQLite twice](operators-call-inserts-twice.md)
 - [An operator's `client.run` misses users who have set-up of their own](operators-call-misses-users.md)
 - [An operator's upload changed other users' answers](operators-upload-reaches-other-users.md)
+- [A slow machine had commands on plain sockets sent again](optional-runs-repeat-a-command.md)
 - [The client looked up a file system's options as objects](options-taken-for-objects.md)
 - [Optuna's `DaskStorage` lost its trials when the scheduler restarted](optuna-loses-trials-at-restart.md)
 - [On Python 3.13, a hot instance's attributes could be reordered unseen](order-of-attributes-is-not-watched.md)
@@ -705,6 +716,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task process that read footers could no longer use a client](planner-imported-first-refuses-clients.md)
 - [Quicker planning of a read changed the order of equal keys after a sort](planning-changes-a-sorts-seed.md)
 - [One user's plugin changes everyone's tasks](plugin-changes-other-users-tasks.md)
+- [A restarted script's plugin clears its tasks' rows before the script is refused](plugin-clears-before-it-is-judged.md)
 - [A plugin that reads its table from S3 passes the cap, or stalls its worker](plugin-copies-pass-the-cap.md)
 - [A plugin that exited failed every user's tasks](plugin-exit-fails-everyones-tasks.md)
 - [A plugin that was registered again was not set up](plugin-registered-again-is-not-set-up.md)
@@ -718,6 +730,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A program with its own `/proc` printed a loader error, and ran without the gate](programs-get-the-gate-through-proc.md)
 - [A job's progress falls back when a slower stage begins](progress-falls-back.md)
 - [A merge's progress showed an empty bar, and a stage that fell back](progress-of-a-merge-misleads.md)
+- [An edit of a module just after a job's submission can reach that job](prompt-edit-reaches-a-job.md)
 - [`user add` straight after `user revoke` spares her actor](prompt-user-add-spares-a-revoked-actor.md)
 - [A future that a dataset holds twice comes back as two that are not equal](published-future-loses-its-identity.md)
 - [A pure call gave its old result after an edit was uploaded](pure-call-ignores-uploaded-edit.md)
@@ -738,9 +751,12 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A reader's `retry` starts another user's `once` task again](reader-retries-anothers-task.md)
 - [Each reading of a dataset grew the state folder](reading-a-dataset-grows-the-folder.md)
 - [To read a global frame raises `ClassChanged`](reading-a-frame-raises-class-changed.md)
+- [A task that replaces a file and reads it back keeps its script from starting over](reading-a-replaced-file-back-fails-a-restart.md)
+- [A script that only reads pages through httpx's `AsyncClient` fails at its restart](reading-through-async-httpx-fails-a-restart.md)
 - [A script that only reads pages through httpx fails at its restart](reading-through-httpx-fails-a-restart.md)
 - [A few workers went on reading files while the rest of the fleet idled](reads-are-not-stolen.md)
 - [`rebalance` put both copies of a result on one machine](rebalance-puts-both-copies-together.md)
+- [A task that had taken records from a feed was run again, and skipped them](receiving-task-is-moved.md)
 - [A rechunk dropped the masks of blocks with no masked cell](rechunk-drops-empty-masks.md)
 - [A rechunk of a large transposed chunk changed later sums](rechunk-in-pieces-changes-memory-order.md)
 - [A rechunk of masked blocks under a plain `meta` dropped other empty masks than Dask's](rechunk-under-a-plain-meta-drops-empty-masks.md)
@@ -748,6 +764,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A reconnection deletes a result that can't be pickled](reconnection-deletes-unpicklable-result.md)
 - [A worker's brief reconnection ends a gang](reconnection-rarely-ends-a-gang.md)
 - [Two shapes of value came back from records unlike from pickle](records-differ-from-pickle.md)
+- [A deployment fails a job's later import of a module that it left the same](redeploy-fails-an-unchanged-module.md)
 - [A worker crashed when a gather to disk turned from a holder](redirected-gather-crashes-its-worker.md)
 - [A worker's pause destroys a finished result that lies on another worker](redoing-destroys-irreplaceable-result.md)
 - [A finished insert was redone from another sample](redone-insert-repeats-its-rows.md)
@@ -760,6 +777,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task that a full disk refuses for its package is sent again without a pause](refused-package-task-spins.md)
 - [A refused `publish_dataset` or `Variable.set` destroys the old value](refused-publish-destroys-a-dataset.md)
 - [Uploads past a quota fill the state disk](refused-upload-fills-the-state-disk.md)
+- [A queue that is regrouped while it is served loses its tasks](regrouped-queue-is-deleted.md)
 - [The rehearsal of a finaliser can fail its task, or write twice](rehearsal-has-effects.md)
 - [A finaliser that raises only in its rehearsal deletes its files too early](rehearsal-trips-before-the-removal.md)
 - [`to_sql` with a relative SQLite path writes in the workers' folder](relative-paths-reach-workers-folder.md)
@@ -819,6 +837,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [After a restore, only the workers that kept running have a later plugin](restore-leaves-later-plugin.md)
 - [After a restore, results that only the newer folder knows are deleted, or leave with their worker](restore-loses-unclaimed-results.md)
 - [A backup from just before a crash is not known to lack the last work](restore-misses-the-last-work.md)
+- [A restore takes a job's kit for an outdated upload](restore-outdates-a-kit.md)
 - [A backup that was copied over a crashed folder was silently undone](restore-over-crash-is-undone.md)
 - [A restored backup runs a finished job again, over the results that the newer folder needs](restore-overwrites-finished-results.md)
 - [After etcd was restored, a stale standby could beat the last leader](restore-race-despite-right-order.md)
@@ -828,6 +847,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A restore revives a revoked user's work](restore-revives-revoked-work.md)
 - [A restore ran cancelled jobs, and a connected client's fired ones](restore-runs-cancelled-and-fired-jobs.md)
 - [A restore undid `cache clear`](restore-undoes-cache-clear.md)
+- [A restore undoes `user set`](restore-undoes-user-set.md)
 - [After over 256 names have been replaced or removed, a restore withdraws the unchanged ones too](restore-withdraws-unchanged-names.md)
 - [A restore with no worker left brings back revoked tokens and replaced values](restore-without-workers-revives-tokens.md)
 - [A backup that is restored beside its live cluster is displaced by its own empty standby](restored-copy-loses-to-empty-standby.md)
@@ -841,6 +861,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A result that passes the cap was lost when its worker stopped](result-past-the-cap-is-not-copied.md)
 - [Fetching an instance of a script's class rewinds the class's data](result-rewinds-its-class.md)
 - [A result that owns no file is pinned to its process, and shared by its tasks](result-with-cleanup-is-pinned.md)
+- [Results were moved to the machine with the slow link](results-moved-behind-a-slow-link.md)
 - [A resumed script takes finished tasks for the work that is left](resumed-script-takes-done-work-for-the-rest.md)
 - [Retiring the only worker deadlocks a task that waits for its children](retire-deadlocks-waiting-task.md)
 - [`retire` waits with no message while the state disk fails](retire-waits-for-a-failing-state-disk.md)
@@ -879,6 +900,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Tasks queued behind a run that the scheduler had forgotten](returned-worker-swallows-tasks.md)
 - [A short pause empties a job's folder, if the tasks that fill it are its outputs](returned-writers-are-not-run-again.md)
 - [A zone that came back got no second copies](returned-zone-gets-no-second-copies.md)
+- [The job of a client that came back overwrote the rerun that had waited for it](returning-clients-job-overwrites-the-rerun.md)
 - [Some objects that a bag's generator reuses are seen in their last state only](reused-items-show-their-last-state.md)
 - [A revoked token reads results from workers](revoked-token-reads-from-workers.md)
 - [A revoked user went on through a task's token, or her actor](revoked-user-goes-on-in-a-task.md)
@@ -929,8 +951,10 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A script's children outlive a worker that is killed with its guard](scripts-children-outlive-the-guard.md)
 - [A script's Enum changed in tasks](scripts-enum-changes-in-tasks.md)
 - [A script's warning filters fail sound tasks of its `LocalCluster`](scripts-filters-fail-sound-tasks.md)
+- [A restarted script skips its writers if it clears over a connection that is not seen](scripts-other-connections-are-unseen.md)
 - [A script's statement on another table makes its tasks add their rows twice](scripts-statement-is-misjudged-as-clearing.md)
 - [A script started in a used process, outlived its worker, or hung behind a plugin](scripts-take-used-processes.md)
+- [The search for a job's modules makes `submit` raise](search-for-modules-raises.md)
 - [The search for updates in place was slow, or never ended](search-for-updates-stalls.md)
 - [An array is written outside the region that its task sought](second-array-leaves-its-region.md)
 - [A lost second copy is never restored if many are lost with it](second-copy-is-never-restored.md)
@@ -962,17 +986,22 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A second run's native code updates a file again, if its first run created it](second-run-updates-a-file-again.md)
 - [A second run replaces an SQLite row with other values](second-run-upserts-other-values.md)
 - [What a second run did through its client was not fenced](second-runs-children-are-unfenced.md)
+- [Work for one table starves the tasks of another](second-table-starves.md)
 - [A refused second `up` deletes the running one's token file](second-up-deletes-the-token.md)
 - [scikit-learn estimators that share a generator among jobs were refused](seeded-estimators-are-refused.md)
 - [A seek past the end of a set-up's file is forgotten when the next task starts](seek-past-the-end-is-forgotten.md)
 - [A `SerializableLock` from a plugin, or made in a task, locked only one process](serializable-lock-stays-local.md)
+- [A healthy machine was suspended because a server was down for all](servers-fault-suspends-a-machine.md)
 - [A set that its members' class names may not find its members](set-is-hashed-before-its-class.md)
 - [A set that its members' class names arrives empty](set-named-by-its-class-arrives-empty.md)
 - [Tasks shared one position in a file that set-up had opened](set-up-file-is-read-at-one-offset.md)
 - [A flag that comes back with an instance makes other processes skip their set-up](set-up-flag-skips-other-processes.md)
 - [Tasks inherited a lock that a thread of set-up held](set-up-thread-leaves-lock-held.md)
 - [A lock that set-up took makes a worker's tasks run twice](set-ups-lock-restarts-tasks.md)
+- [Set-up that begins a log afresh fails a restart](set-ups-log-fails-a-restart.md)
+- [A module that set-up imported from the workers' disk keeps its old version after `restart`](set-ups-module-keeps-its-old-version.md)
 - [Settings were lost in twins](settings-are-lost-in-twins.md)
+- [Hot tables that don't fit together are loaded again for most tasks](several-hot-tables-are-reloaded.md)
 - [Shared categories lost a zero's sign, or refused to be united](shared-dictionaries-differ.md)
 - [A disk was counted once for each worker that spilled to it](shared-disk-counts-for-each-worker.md)
 - [A task's child processes hang on a lock that set-up made](shared-lock-differs-from-pythons.md)
@@ -1021,13 +1050,16 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Under a new name, a stale standby led without one that a worker had named](slow-etcd-hides-a-named-standby.md)
 - [A stopping worker gave up a handover that was still advancing](slow-handover-is-cut-short.md)
 - [The last worker can't retire while a release is on its way to the disk](slow-journal-fails-a-retirement.md)
+- [A machine with a very slow link is given up one worker at a time](slow-link-is-given-up-piecemeal.md)
 - [Healthy workers behind a full queue were given up](slow-link-loses-healthy-workers.md)
 - [A slow link repeats finished tasks' side effects](slow-link-repeats-side-effects.md)
 - [A slowly sent job piles up on a few workers](slow-sender-piles-up-work.md)
 - [One large value on a standby's slow link stopped every user](slow-standby-stops-every-user.md)
 - [Closing a SLURMCluster neither waits for teardowns nor reports their failure](slurm-close-loses-teardowns-rows.md)
+- [A small hot result is fetched by every worker from its one holder](small-hot-result-mobs-its-holder.md)
 - [A small job waited until all of an arriving graph had been queued](small-job-waits-behind-a-crowd.md)
 - [A task that fits is refused for a few MiB that earlier tasks left](small-leftovers-refuse-a-task.md)
+- [Every worker fetches a job's function from the scheduler](small-literal-mobs-the-scheduler.md)
 - [A job that is steadily redone fails after twenty small losses](small-losses-fail-a-job-that-gains.md)
 - [Small results ignore the quota](small-results-ignore-the-quota.md)
 - [Small results ignore the quota if they come from many jobs](small-results-of-many-jobs-ignore-the-quota.md)
@@ -1045,8 +1077,10 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A link that is several times slower can set the pace of exchanges](somewhat-slow-link-sets-the-pace.md)
 - [A machine that is several times slower can set a job's pace](somewhat-slow-machine-sets-the-pace.md)
 - [A large sort by periods or intervals gave its ties another order](sort-by-periods-reorders-ties.md)
+- [A spare run rewrote a `repeatable` task's file while others read it](spare-run-rewrites-a-repeatable-tasks-file.md)
 - [A child that outlived its parent's lost run had its own children stopped](spared-child-loses-its-children.md)
 - [A collection with a generator for each partition can't be computed twice](spawned-generators-are-refused.md)
+- [Tasks whose hot input is not in memory wait for ever](spilled-tables-lane-starves.md)
 - [A split of the text that a reduction gives repeats rows, or raises](split-after-a-reduction-repeats-rows.md)
 - [Batches that wait on disk are not held to `spill_limit`](spools-pass-the-spill-limit.md)
 - [A lost or broken machine hung or failed a night until an operator came](spot-machines-need-an-operator.md)
@@ -1066,6 +1100,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A standby on another Python was in step, and ended every worker when it took over](standby-of-other-python-ends-workers.md)
 - [A standby without the store counts as protection, and exits at the takeover](standby-without-the-store.md)
 - [A standby with a failing disk kept a sound leader out](standbys-failing-disk-keeps-the-leader-out.md)
+- [A star join reads its tables from disk for every partition](star-join-reloads-its-tables.md)
 - [`status` called a result stored before the journal did, so a takeover could lose it](status-counts-an-unrecorded-object.md)
 - [`status` and `history` crash on a letter that the terminal's encoding lacks](status-crashes-in-other-locale.md)
 - [`status` shows nothing wrong while a restarted scheduler waits for vanished workers' leases](status-hides-the-wait-for-leases.md)
@@ -1093,6 +1128,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A stored set may iterate in another order than on one machine](stored-set-changes-order.md)
 - [In a spill storm a hot result was dropped to one machine](storm-drops-hot-result-to-one-machine.md)
 - [After a restart, two tasks use a resource that there is one of](stray-run-holds-no-resources.md)
+- [A stream of `submit` calls for one table starves those for another](stream-of-calls-starves-a-table.md)
 - [An object that was streamed in batches could mix two versions](streamed-object-mixes-versions.md)
 - [Sums over a stored view differed from one machine's in their last bits](strided-sums-differ.md)
 - [A stuck task held back the finished tasks of its tile, and could not be cancelled](stuck-member-holds-finished-ones.md)
@@ -1103,6 +1139,8 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A thawed worker overwrote a finished object](superseded-run-overwrites-finished-object.md)
 - [After a change of the token, a dead worker was not replaced](supervisor-keeps-the-former-token.md)
 - [The survey of a wide shuffle fits no worker](survey-fits-no-worker.md)
+- [A hot table behind a slow link leaves the other machines idle](table-behind-a-slow-link.md)
+- [A table that was made again for spare runs could keep a slot for ever](table-for-spare-runs-keeps-a-slot.md)
 - [A job waits for ever if only another team's workers hold its table](table-held-by-another-team-stalls-a-job.md)
 - [`to_sql` refuses to replace a table from its namesake in another schema](table-of-another-schema-is-refused.md)
 - [A standby that could not print died as it took over](takeover-dies-on-full-log.md)
@@ -1117,6 +1155,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task waits for its worker's sick disk, though a sound worker has its input too](task-waits-for-sick-disk-beside-sound-copy.md)
 - [Tasks with side effects fail for memory beside a parent that waits over 30 s](tasks-fail-beside-a-slow-parent.md)
 - [A task's flag makes the script skip its own set-up](tasks-flag-skips-scripts-set-up.md)
+- [The tasks that a task submits run a later edit of a module than it does](tasks-own-tasks-run-a-later-edit.md)
 - [A teardown that replaces an earlier run's output loses the old and the new](teardown-cannot-replace-its-output.md)
 - [A teardown frees a file that its program has yet to fill](teardown-frees-a-running-programs-file.md)
 - [A plugin's teardown did not run when its worker ended](teardown-never-runs.md)
@@ -1165,10 +1204,12 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An update in place can apply twice if its graph does not show the read](unseen-update-applies-twice.md)
 - [Some of the dashboard's reports are untrue](untrue-reports.md)
 - [Reports and the dashboard said untrue things](untrue-statements-in-reports.md)
+- [An overwrite raises the error of a persisted partition that it does not write](unused-partition-fails-an-overwrite.md)
 - [A write in a failed job's task overwrites the rerun](unwanted-tasks-write-is-not-waited-for.md)
 - [`up --standbys` can fail because a connection has taken its port](up-loses-its-ports.md)
 - [`up` ignores `[worker]` in a settings file that is a pipe](up-reads-piped-settings-once.md)
 - [An update of an array in place was applied twice](update-in-place-applies-twice.md)
+- [A script that starts over repeats an update whose file was read by `sendfile`](update-through-a-kernel-copy-is-repeated.md)
 - [After an upgrade, making one nullable column of 0.2 or 0.3 again changed the bytes of the next](upgrade-changes-nullable-bytes.md)
 - [`to_netcdf` jobs from 0.2 deadlocked after an upgrade](upgrade-deadlocks-netcdf-jobs.md)
 - [After an upgrade, dataframe tasks that had been accepted before it raised `AttributeError`](upgrade-fails-pickled-pipelines.md)
@@ -1218,13 +1259,17 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Two writes of many files to the top of a bucket stop the scheduler](wide-writes-freeze-the-scheduler.md)
 - [A plugin that had been withdrawn failed the next task](withdrawn-plugin-fails-a-task.md)
 - [A script that prints much and exits in a long outage counts as lost](wordy-script-is-lost-in-a-long-outage.md)
+- [A worker runs nothing more if its base is killed just after set-up](worker-hangs-once-its-base-is-killed.md)
 - [A worker that was given an address joins the cluster in a scheduler file](worker-ignores-its-address.md)
 - [A restore of a newer backup after an older one can bring back a revoked token](worker-vouches-for-an-unknown-token.md)
 - [Two workers with one contact address evict each other for ever](workers-at-one-address-evict-each-other.md)
 - [A task's working folder and NumPy error settings reach another client's tasks](working-folder-reaches-another-client.md)
 - [A write in a `once` task waits for that task](write-in-a-once-task-waits-for-itself.md)
+- [Two clients' tasks that write to one folder wait for heartbeats](write-inside-a-task-awaits-a-heartbeat.md)
+- [A write that runs inside a failed job's task overwrites the rerun](write-inside-a-task-names-no-target.md)
 - [Some writes still clear their own input](write-still-clears-its-own-input.md)
 - [A write to one column changed its copy](write-to-a-column-changes-its-copy.md)
+- [A writer keeps its slot while it waits for its commit](writer-keeps-its-slot-as-it-commits.md)
 - [Dask's writers failed on `simplecache::` and `filecache::` paths](writers-fail-on-caching-file-systems.md)
 - [A task that writes a file is refused where one like it has just run](writing-task-is-refused-on-a-small-spill-disk.md)
 - [A task with effects waits 15 s at each step of growth, beside one that has stopped growing](writing-task-waits-at-every-step.md)

@@ -9,6 +9,7 @@ from simulator.exchanges import block, exchange
 from simulator.work import Habits
 from simulator.workloads import persist
 from slackwater.config.limits import MIB
+from slackwater.core.scheduler.tasks.rescue import calls_off
 from slackwater.core.scheduler.workers import verdicts
 from slackwater.core.state.speeds import MOST_LAPSE_SECONDS
 from slackwater.protocol.clients import Options
@@ -115,6 +116,24 @@ def test_a_reconnection_neither_ends_a_verdict_nor_calls_off_its_second_runs():
         stage.cause.reset(name)
     assert stage.run_until(lambda: client.completed, 8.0)
     assert not (stage.cluster.workers["w0"].open or stage.cluster.workers["w1"].open)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/sound-copy-calls-off-no-run.md"
+)
+def test_a_copy_that_has_reached_a_sound_worker_calls_off_a_second_run():
+    stage, answers = machines(), []
+
+    def program(client):
+        part = client.task("part", size=8 * MIB, options=on("w0"))
+        yield from persist(client, [part, client.task("read", [part], options=on("w4"))])
+        result = next(iter(stage.cluster.results([part.key])))
+        stage.cluster.steered[part.key] = []  # as when it is to be made again
+        answers.append((len(result.holders), calls_off(stage.cluster, result.task)))
+        stage.cluster.steered.pop(part.key, None)
+
+    stage.play(program)
+    assert answers == [(2, True)]
 
 
 def test_a_task_that_can_run_only_there_does_not_wait_for_a_suspension_to_end():

@@ -79,3 +79,9 @@ def test_held_results_and_what_came_of_them_stand_when_a_marked_input_differs():
 def test_the_board_is_cleared_before_a_task_is_ended_for_a_lost_input():
     chaos.run(world := chaos.build(7_500_066))
     assert world.work.finishes > 0
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/base-starts-with-no-room.md")
+def test_a_base_process_is_started_only_with_room_for_it():
+    chaos.run(world := chaos.build(91137))
+    assert world.work.finishes > 0

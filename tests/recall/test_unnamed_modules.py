@@ -1,0 +1,57 @@
+"""A client restarts, while set-up has modules that were imported by a name that was worked out."""
+
+import importlib
+
+from .test_editions import STATEFUL
+from .test_old_answers import bug, desk, idle  # noqa: F401
+
+OPEN = bug("restart-misjudges-whose-a-module-is")
+
+
+def caller():
+    def call(backwards, function):
+        return getattr(importlib.import_module(backwards[::-1]), function)(0)
+
+    return call
+
+
+@OPEN
+def test_a_module_follows_an_edit_of_what_it_imports_though_another_client_has_run(desk):  # noqa: F811
+    client, call, name = desk.client, caller(), "old_rates"[::-1]
+    own = desk.module("RATE = 1\ndef load(): pass", "old_rates_b")
+    text = "from old_rates_b import RATE\ndef rate(_): return RATE"
+    (desk.modules / "old_rates.py").write_text(text)
+    client.run(own.load)
+    client.run(call, name, "rate")
+    with desk.fleet.client() as other:
+        other.run(lambda: 1)
+        desk.module("RATE = 22\ndef load(): pass", "old_rates_b")
+        client.restart()
+        client.run(own.load)
+        client.run(call, name, "rate")
+        assert client.submit(call, name, "rate").result() == 22
+
+
+@OPEN
+def test_anothers_restart_spares_a_module_that_only_it_has_named(desk):  # noqa: F811
+    call, module = caller(), desk.module(STATEFUL.format(1))
+    name, own = module.__name__[::-1], desk.module(STATEFUL.format(1), "old_rates_b")
+    desk.client.run(own.load)
+    desk.client.run(module.rate, 0)
+    with desk.fleet.client() as other:
+        other.run(call, name, "load")
+        desk.module(STATEFUL.format(22), "old_rates_b")
+        desk.client.restart()
+        desk.client.run(own.load)
+        rate = other.submit(call, name, "rate", pure=False)
+        assert "Call client.run again" in str(rate.exception()) or rate.result() == 101
+
+
+@OPEN
+def test_a_restart_renews_a_module_though_the_client_names_none(desk):  # noqa: F811
+    call, name = caller(), desk.module(STATEFUL.format(1)).__name__[::-1]
+    desk.client.run(call, name, "load")
+    desk.module(STATEFUL.format(22))
+    desk.client.restart()
+    desk.client.run(call, name, "load")
+    assert desk.client.submit(call, name, "rate").result() == 122
