@@ -36,7 +36,10 @@ processes as cores.
 | [An archive named its own machine](bugs/upgrade-test-needs-its-own-machine.md) | A test | Give that worker up |
 | [A task process began too large](bugs/task-process-begins-too-large.md) | The product | Fixed |
 | `test_streaming.py` counted a shared client's futures, and the count never came back | Likely a test: earlier tests' futures may go meanwhile. Not reproduced | It compares the keys |
-| [An edit just after a submission reached the job](bugs/prompt-edit-reaches-a-job.md) | The product | Open. That check is an expected failure of its own |
+| [An edit just after a submission reached the job](bugs/prompt-edit-reaches-a-job.md) | The product | Fixed, and the check is hard again |
+| [A returning client's job overwrote the rerun](bugs/returning-clients-job-overwrites-the-rerun.md) | The product | Fixed |
+| A task process started at 15.9 to 16.2 MiB, against a bound of 16 | The product, whose modules had grown | It loads 0.3 MiB less, so 0.2 to 0.3 are left |
+| [One long system call passed the cap on crowded cores](bugs/long-call-passes-the-cap-on-crowded-cores.md) | The product | Open. The test is unchanged, so it can still fail on a crowded machine |
 | [A dataset was confirmed before the store had its stamp](bugs/dataset-is-confirmed-before-its-stamp.md), and a test took an earlier stamp for it | The product | Fixed, and the test no longer waits |
 | Dask's threads shared a plugin's SQLite connection | A test | A lock |
 | Scripts got `WrongToken` from the shared cluster, in one run | Not shown. No test leaves a token set, which is now checked. A scheduler in another network namespace can publish one under the same port | They are given the token |

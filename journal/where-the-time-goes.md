@@ -187,14 +187,22 @@ Each row is one set of machines, and each figure one run. Every row of every ans
 | `4c8839cd` | 53.5 | 52.1 | 62.9 | 57.8 |
 | `dbe87ec0`, and `7a281b4b` for the lake | 56.7 | 57.6 | 49.1 | 66.5 |
 | `59b0eff5` | | | 59.4 | |
+| `59b0eff5` | | | 51.9 | `5f49bce7`: 58.9 |
 
 **At this size the lake night has gained nothing that one run can show.** It is bound by CPU for each file, and [that](warm-heaps.md) fell by
 little. The 92.4 was a real tail: one host took half of a machine's cores during scoring, and copying its parts away was slower than waiting.
 In the second row, 2.5 s were a client that read all of pandas as its own modules, and a healthy machine was called sick. Both are fixed.
 [The manual](../docs/real-machines.md#sick-machines) has the runs with faults. Their first tries took 125 s for the slow link, and 161 for the bucket.
 
-Small jobs beside the shuffles did not get back to the 0.2 s of `5f49bce7`, on other machines. Their slowest 1% took 0.30 to 0.46 s with
-no fault, and 0.28 to 0.55 at `ffbfe4f5`. That was not traced.
+With two machines cut off for 40 s, the last set took 58.4 s, and 62.8 at `5f49bce7`. The set before it took 84.3, and made three times as
+many results again. We did not trace why.
+
+The slowest 1% of small jobs beside the shuffles took 0.30 to 0.91 s with no fault. They took 0.28 to 0.55 at `ffbfe4f5`, and 0.59 at
+`5f49bce7`, which once took 0.2. Each run has about 200 such jobs, so that is the second or third slowest. It was not traced.
+
+**On one machine the lake night gained nothing either.** With 128 files in SeaweedFS, on 16 cores, `59b0eff5` took 20.8, 19.3 and 18.7 s. In turn
+with those, `5f49bce7` took 17.1, 17.7 and 20.0. The 20.8 waited 17 s for its host's cores, and no other run over 2.5. The warm-ups took 17.6 and
+17.8. Both builds use 160 to 190 core-seconds, so a cost of up to a tenth can't be ruled out.
 
 ## The fourth run
 

@@ -23,6 +23,7 @@ Worst first.
 - [A restore revives a token that was ended after the backup](restore-revives-ended-token.md)
 - [Many threads whose page faults are not counted can pass a small cap](uncounted-threads-pass-the-cap.md)
 - [A full worker starts a base process with no room reserved for it](base-starts-with-no-room.md)
+- [On crowded cores, one long system call that the gate does not see can pass the cap](long-call-passes-the-cap-on-crowded-cores.md)
 - [With two zones, losing the scheduler's zone kills the other's running tasks](losing-the-small-zone-kills-the-large-zones-tasks.md)
 - [A link that is ten times slower sets the pace of a shuffle that has begun](tenfold-slower-link-gets-no-verdict.md)
 - [An array's steps take all their tables in one task](arrays-steps-keep-their-tables-together.md)

@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import os
 import signal
+import subprocess
 import time
 from pathlib import Path
 
@@ -25,7 +26,7 @@ def guards(rig):
     return found
 
 
-def test_one_long_system_call_cannot_pass_the_cap_even_after_the_guard_was_killed(tmp_path):
+def reader(tmp_path):
     def read_at_once(mib):
         import ctypes
         import mmap
@@ -36,6 +37,11 @@ def test_one_long_system_call_cannot_pass_the_cap_even_after_the_guard_was_kille
             libcs_own = ctypes.CDLL("libc.so.6").read  # which the gate does not cut into pieces
             return libcs_own(file.fileno(), ctypes.byref(block), ctypes.c_size_t(mib * MIB))
 
+    return read_at_once
+
+
+def test_one_long_system_call_cannot_pass_the_cap_even_after_the_guard_was_killed(tmp_path):
+    read_at_once = reader(tmp_path)
     with Rig(1) as rig:
         (first,) = guards(rig)
         os.kill(first, signal.SIGKILL)
@@ -43,6 +49,20 @@ def test_one_long_system_call_cannot_pass_the_cap_even_after_the_guard_was_kille
         assert rig.on("0", read_at_once, 150).result() == 150 * MIB
         with pytest.raises(TaskMemoryError):
             rig.on("0", read_at_once, 600).result()
+
+
+@pytest.mark.xfail(strict=False, reason="journal/bugs/long-call-passes-the-cap-on-crowded-cores.md")
+def test_one_long_system_call_cannot_pass_the_cap_on_a_crowded_core(tmp_path):
+    core = {max(os.sched_getaffinity(0))}
+    with Rig(1) as rig, contextlib.ExitStack() as stack:
+        for pid in process_tree(rig.pids["0"]):
+            os.sched_setaffinity(pid, core)
+        for _ in range(4):
+            spinner = stack.enter_context(subprocess.Popen(["yes"], stdout=subprocess.DEVNULL))
+            stack.callback(spinner.kill)
+            os.sched_setaffinity(spinner.pid, core)
+        with pytest.raises(TaskMemoryError):
+            rig.on("0", reader(tmp_path), 600).result()
 
 
 def test_shared_memory_from_set_up_is_charged_once_and_what_tasks_add_is_charged_too():
