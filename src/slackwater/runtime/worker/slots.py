@@ -8,20 +8,17 @@ import logging
 import os
 import shutil
 import signal
-import threading
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
 from typing import Any
 
-from slackwater.config.limits import HOLD_SECONDS, HUGE_PAGE, MIB
+from slackwater.config.limits import HOLD_SECONDS
 from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker import effects, events
 from slackwater.core.worker.machine import WorkerMachine
-from slackwater.core.worker.paging import most_paged
 from slackwater.core.worker.processes.process import Process
-from slackwater.core.worker.rereading import UNREADABLE_SECONDS
 from slackwater.net.own_schedulers import Signpost
 from slackwater.net.schedulers import Schedulers
 from slackwater.protocol.base import Output, session_of
@@ -56,25 +53,20 @@ from slackwater.runtime.serving import Errands
 from slackwater.runtime.worker.arena import Arena
 from slackwater.runtime.worker.board import SharedBoard
 from slackwater.runtime.worker.gate import Gate
-from slackwater.runtime.worker.hindrances import Hindrances, may_have_commanded
+from slackwater.runtime.worker.lookout import Lookout
+from slackwater.runtime.worker.meter import Meter
 from slackwater.runtime.worker.pacing import Pacing
 from slackwater.runtime.worker.processes import Command, TaskProcess, reap_orphans
 from slackwater.runtime.worker.recorder import Recorder
-from slackwater.runtime.worker.sightings import Running, Sightings
+from slackwater.runtime.worker.sightings import Sightings
 from slackwater.runtime.worker.spill.file import SpillFile
-from slackwater.runtime.worker.ties import Ties
-from slackwater.runtime.worker.transfer.packages import Packages
-from slackwater.runtime.worker.unanswered import Watched
-from slackwater.runtime.worker.watchdog import Watchdog
-from slackwater.system.module_copies import Copies
+from slackwater.runtime.worker.uploads import Uploads
 from slackwater.task.environment import task_environment
 
 log = logging.getLogger(__name__)
 
 CLOSING_SECONDS = 2.0  # for a task that has a file half written, or plugins to tear down
 TEARING_DOWN = "tearing-down"  # a worker takes this name, so that what stops it waits for it
-MEASURE_SECONDS = 0.1  # at most, between the worker's looks at itself, while it is doing anything
-TIE_SECONDS = 1.0  # between looks for the programs that tasks have started
 _AT_REST = Result, Raised, Idle, NeedInputs, NeedOutput, Loaded
 
 
@@ -83,7 +75,7 @@ def _seconds_suspended() -> float:
 
 
 class SlotDriver:
-    """Owns the task processes and the folder of uploaded files.
+    """Owns the task processes.
 
     After reporting anything to the machine it calls `step`, which must advance the machine and
     carry out its effects. While `congested` is true, what tasks print is dropped.
@@ -108,37 +100,32 @@ class SlotDriver:
         self._settings = settings
         self._step = step
         self._congested = congested
-        self._hindrances = Hindrances()
-        self._sightings = sightings
         self.porter_memory: Callable[[], int] = lambda: 0
         self.declare: Callable[[TaskProcess, Intent], None] = lambda process, intent: None
         self._board = board
         self.pacing = Pacing(machine, board, step, lambda: self._closed)
         self._schedulers, self._token = schedulers, token
         self._loop = asyncio.get_running_loop()
-        self._files = spill.path.with_name(spill.path.name + "-files").absolute()
-        self.packages = Packages(self._files, schedulers, token, self._package_stored)
-        self._watchdog = Watchdog(settings.memory_limit, slots=settings.slots)
         self._processes: dict[int, TaskProcess] = {}
-        self.recorder = Recorder(settings.memory_limit, self._running)
+        self._files = spill.path.with_name(spill.path.name + "-files").absolute()
+        self._uploads = Uploads(self._files, schedulers, token, self._upload_stored)
+        self.packages = self._uploads.packages
+        self._lookout = Lookout(machine, self._processes, sightings)
+        self.recorder = Recorder(settings.memory_limit, self._lookout.running)
         self._closed = self._has_forked = self._has_worked = False
         self._errands = Errands()
         self._signpost = Signpost()
-        self._ties, self._tied_at = Ties(), 0.0
-        self._unstored: dict[str, effects.Install] = {}  # that the disk has refused, by folder
-        self._on_disk: dict[tuple[int, int], float] = {}  # seconds, by process and call
         self._behind_punches: dict[int, asyncio.Task[None]] = {}  # by process
         self._lease, self._suspended = 0.0, _seconds_suspended()
-        shutil.rmtree(self._files, ignore_errors=True)
-        self._stops_following = threading.Event()
-        follow = Copies(str(self._files)).follow
-        threading.Thread(target=follow, args=(self._stops_following.wait,), daemon=True).start()
         machine.store.disk.takes_pages = True
-        self._measure()
+        self._meter = Meter(
+            machine, arena, settings, self._processes, lambda: board.resident + self.porter_memory()
+        )
+        self.before_step = self._meter.before_step
 
     async def close(self, before_teardowns: Awaitable[object] | None) -> None:
         self._closed = True
-        self._stops_following.set()
+        self._uploads.stop_following()
         for card in self._machine.board.offered:  # as after an error
             self._board.withdraw(card)
         tears_down = self._machine.slots.setup.tears_down
@@ -158,8 +145,8 @@ class SlotDriver:
         for process in processes:
             process.kill()
         await asyncio.gather(*(each.life for each in processes), return_exceptions=True)
-        self._ties.close()
-        shutil.rmtree(self._files, ignore_errors=True)
+        self._lookout.ties.close()
+        self._uploads.remove_all()
 
     async def _tear_down(self) -> None:
         """Task processes go first, as a base may take away what they use."""
@@ -176,64 +163,19 @@ class SlotDriver:
 
     @property
     def must_watch(self) -> bool:
-        """Whether ticks must be frequent, since only they would see some of what tasks take."""
-        return self._watchdog.has_own_cgroup and bool(self._machine.assigned)
+        return self._meter.must_watch
 
     def tick(self) -> None:
-        """Measures the node."""
         if self._has_forked:
             reap_orphans([process.pid for process in self._processes.values()])
-        for file in list(self._unstored.values()):
-            self._install(file)
-        machine = self._machine
-        overhead = self._measure()
-        self._report_effects()
-        held = self._arena.resident
-        for slot in machine.slots.everyone:
-            if (process := self._processes.get(slot.index)) and process.is_up:
-                held += process.gate.touched
-                process.gate.may_page(self._pageable)
-                self._report_paging(process)
-                may_wait = slot.request or process.gate.is_over  # whoever waited may have ended
-                if may_wait and (need := process.gate.need()):
-                    machine.collect(time.monotonic())
-                    self._report(events.SlotSaid(slot.index, need))
-        self._watchdog.compare_with_cgroup(held)
-        held += overhead - self._watchdog.slack - self._for_arena + machine.ledger.heap
-        machine.health.peak = max(machine.health.peak, held)
-        self._sightings.look(running := self._running())
-        hindered = self._hindrances.measure(running)
-        self._report_commands()
-        if hindered:
-            self._report_effects()
-            self._report(hindered)
-        pages = {each.pid: each.gate.shared for each in self._processes.values() if each.is_up}
-        self._sightings.dialling.look(
-            [Watched(e.key, e.started, e.pid, pages[e.pid]) for e in running]
-        )
+        self._uploads.try_again()
+        self._lookout.report_effects()
+        self._meter.tick()
+        self._lookout.tick()
         self._signpost.show(self._schedulers.addresses)
-        if (now := time.monotonic()) > self._tied_at + TIE_SECONDS:
-            self._tied_at = now
-            self._ties.follow(each.pid for each in running)
 
     def find_stuck(self, seconds: float) -> list[int]:
-        """The processes that have long been in one call to the disk. Time is counted in ticks."""
-        calls = (
-            (index, each.gate.disk_call or -(index in self._behind_punches))
-            for index, each in self._processes.items()
-            if each.is_up
-        )
-        self._on_disk = {call: self._on_disk.get(call, 0.0) + seconds for call in calls if call[1]}
-        return [index for (index, _), took in self._on_disk.items() if took > UNREADABLE_SECONDS]
-
-    def before_step(self) -> None:
-        has_freed = self._machine.ledger.heap < self._measured_heap - MIB  # it may be resident yet
-        if (
-            has_freed
-            or self._arena.unfreed
-            or time.monotonic() > self._measured_at + MEASURE_SECONDS
-        ):
-            self._measure()
+        return self._lookout.find_stuck(seconds, self._behind_punches)
 
     def _is_writing(self, process: TaskProcess) -> bool:
         return process.is_writing(self._board.began_at.get(process.index, 0.0))
@@ -259,20 +201,16 @@ class SlotDriver:
                 self._cull(effect.slot)
             case effects.Leased():
                 self._renew(effect.until)
-            case effects.Install() if effect.package:
-                self.packages.install(effect.package)
             case effects.Install():
-                self._install(effect)
-                self._loop.call_soon(self._step)
-            case effects.Uninstall() if not self.packages.uninstall(effect.folder):
-                self._unstored.pop(effect.folder, None)
-                shutil.rmtree(self._files / effect.folder, ignore_errors=True)
+                self._uploads.install(effect)
+            case effects.Uninstall():
+                self._uploads.uninstall(effect.folder)
 
     def _cull(self, index: int) -> None:
         task, process = self._machine.slots.at(index).task, self._processes[index]
         if task and task.abandoned and not self._is_writing(process):  # it may have ended meanwhile
             process.kill()
-            self._report_effect(process)
+            self._lookout.report_effect(process)
             self._report(events.SlotDied(index, -signal.SIGKILL))
             self._loop.call_soon(self._step)
 
@@ -285,51 +223,8 @@ class SlotDriver:
         for process in self._processes.values():
             process.gate.renew(self._lease)
 
-    def _running(self) -> list[Running]:
-        return [
-            Running(task.run.key, task.run.group, slot.started, each.pid)
-            for slot in self._machine.slots.all
-            if (task := slot.task) and (each := self._processes.get(slot.index)) and each.is_up
-        ]
-
     def _report(self, event: Any) -> None:
         self._machine.handle(event, time.monotonic())
-
-    @property
-    def _pageable(self) -> int:
-        disk = self._machine.store.disk
-        return min(disk.room, most_paged(self._settings.memory_limit, disk))
-
-    def _report_effects(self) -> None:
-        """Comes before a victim may be chosen."""
-        for each in self._machine.slots.all:
-            process = self._processes.get(each.index)
-            if each.task and process and process.is_up:
-                self._report_effect(process)
-
-    def _report_commands(self) -> None:
-        for each in self._machine.slots.all:
-            process = self._processes.get(each.index)
-            if each.task and process and process.is_up and may_have_commanded(process.gate.shared):
-                self._report(events.Commanded(each.index))
-
-    def _report_effect(self, process: TaskProcess) -> None:
-        if process.gate.had_effect:
-            self._report(events.Acted(process.index))
-
-    def _report_paging(self, process: TaskProcess) -> None:
-        if paged := process.gate.paged():
-            self._report(events.SlotSaid(process.index, paged))
-
-    def _measure(self) -> int:
-        self._measured_heap, self._measured_at = self._machine.ledger.heap, time.monotonic()
-        overhead = self._watchdog.overhead(self._measured_heap) + self._board.resident
-        if unfreed := self._arena.take_unfreed():
-            self._report(events.Unfreed(unfreed))
-        self._for_arena = self._arena.slack + HUGE_PAGE * len(unfreed)
-        overhead += self.porter_memory() + self._for_arena
-        self._report(events.Measured(overhead))
-        return overhead
 
     def _tell(self, index: int, message: ToSlot | Execute | ToGate) -> None:
         process, slot = self._processes[index], self._machine.slots.at(index)
@@ -409,20 +304,20 @@ class SlotDriver:
             process.tell(Access(addresses, token, asker.depth, asker.key))
         run = slot.task.run if slot.task else None
         if run is not None:
-            self._sightings.heard(message, run.key, run.group, slot.started)
+            self._lookout.sightings.heard(message, run.key, run.group, slot.started)
         if isinstance(message, Timed) or self.recorder.heard(message):
             return
         if isinstance(message, NeedMemory):
-            self._report_effects()
+            self._lookout.report_effects()
         if isinstance(message, _AT_REST):
-            self._report_paging(process)
+            self._meter.report_paging(process)
             self._report(events.SlotSaid(index, process.gate.lower()))
         self._report(events.SlotSaid(index, message))
         if type(message) is Result and len(self._machine.slots.queue) > 1:
             return self.pacing.step_soon()
         self._step()
         if isinstance(message, Raised) and message.failure.exception:
-            self._measure()  # its process pays for what this took only until its next order
+            self._meter.measure()  # its process pays for what this took only until its next order
 
     def _slot_died(self, index: int, code: int) -> None:
         if not self._has_worked and code >= 0:
@@ -436,26 +331,10 @@ class SlotDriver:
         self._report(died)
         self._step()
 
-    def _package_stored(self, folder: str, problem: str) -> None:
+    def _upload_stored(self, outcome: events.Installed) -> None:
         if not self._closed:
-            self._report(events.Installed(folder, problem))
-            self._step()
-
-    def _install(self, file: effects.Install) -> None:
-        """No task is given the file until the machine has heard that it is whole."""
-        folder, problem = self._files / file.folder, ""
-        try:
-            folder.mkdir(parents=True, exist_ok=True)
-            (folder / file.name).write_bytes(file.content)
-            self._unstored.pop(file.folder, None)
-        except (OSError, ValueError) as error:
-            shutil.rmtree(folder, ignore_errors=True)
-            if file.folder not in self._unstored:
-                log.error(
-                    "can't store the uploaded file %r, and will try again: %s", file.name, error
-                )
-            self._unstored[file.folder], problem = file, str(error)
-        self._report(events.Installed(file.folder, problem))
+            self._report(outcome)
+            self._loop.call_soon(self._step)
 
     def _start(self, index: int, parent: int | None) -> None:
         if self._closed:
@@ -468,10 +347,10 @@ class SlotDriver:
             self._command() if parent is None else self._processes[parent],
             self._hear,
             self._slot_died,
-            Gate(cap, allowance, self._arena.descriptor, self._ties.address),
+            Gate(cap, allowance, self._arena.descriptor, self._lookout.ties.address),
         )
         process.gate.renew(self._lease)
-        process.gate.may_page(self._pageable)
+        process.gate.may_page(self._meter.pageable)
         process.life.add_done_callback(lambda life: life.cancelled() or life.result())
 
     def _command(self) -> Command:
@@ -508,7 +387,7 @@ class SlotDriver:
         else:
             process.kill()
             if slot.ousted:
-                self._report_effect(process)
+                self._lookout.report_effect(process)
         process.life.add_done_callback(gone)
 
     def _discard(self, folder: Path) -> None:
