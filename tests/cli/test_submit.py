@@ -15,7 +15,7 @@ from slackwater.cli import main
 from slackwater.client import driver
 from slackwater.net.tokens import new_ticket, user_token
 from slackwater.protocol.scripts import HEAD_BYTES, TAIL_BYTES
-from tests.cluster.fleet import TOKEN, Fleet
+from tests.cluster.fleet import TOKEN, Fleet, host_of
 from tests.deploy.processes import eventually
 
 # It says that it has begun, and goes on once the file that it is given exists.
@@ -277,7 +277,7 @@ def test_a_lost_script_fails_by_name_and_runs_again_only_if_asked(fleet, owner, 
     (tmp_path / "go").touch()
     fleet.worker("w1", cap="384MiB", machine=1)
     status, out, error = owner.outcome(plain)
-    assert (status, out) == (125, b"run 1\n") and "its worker w0 on 127.0.1.1 was lost" in error
+    assert (status, out) == (125, b"run 1\n") and f"its worker w0 on {host_of(0)} was lost" in error
     assert b"its worker w0" in owner.run("report", "--timeout=60", plain)[1]
     status, out, error = owner.outcome(hardy)
     assert status == 7, error
@@ -299,7 +299,7 @@ def test_retiring_waits_for_a_script_and_stopping_says_what_it_ended(fleet, owne
     assert "no other worker could run its tasks" in owner.run("retire", "w1")[2]
     fleet.processes["w1"].send_signal(signal.SIGTERM)
     status, _, error = owner.outcome(second)
-    assert status == 125 and "its worker w1 on 127.0.1.2 was told to stop" in error
+    assert status == 125 and f"its worker w1 on {host_of(1)} was told to stop" in error
 
 
 def test_scaling_down_keeps_a_scripts_worker(tmp_path, capsysbinary, monkeypatch):

@@ -27,6 +27,12 @@ TOKEN = "the token of a fleet under test"
 TESTS = Path(__file__).parents[1]
 
 
+def host_of(machine):
+    """Each test process has its own addresses, or another's worker could take a dead one's port."""
+    high, low = divmod(os.getpid(), 250)
+    return f"127.{1 + high % 250}.{low}.{machine + 1}"
+
+
 class Fleet:
     def __init__(self, folder):
         self.folder, self.state = folder, folder / "state"
@@ -73,7 +79,7 @@ class Fleet:
             "worker",
             self._wire(name) if wired else self.address,
             f"--name={name}",
-            f"--host=127.0.1.{machine + 1}",
+            f"--host={host_of(machine)}",
             f"--slots={slots}",
             f"--memory-limit={cap}",
             f"--spill-dir={self.folder / f'spill-{name}'}",

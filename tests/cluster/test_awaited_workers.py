@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from slackwater import Client, ClusterError, Variable, get_worker, wait
-from tests.cluster.fleet import given_up, worker_names
+from tests.cluster.fleet import given_up, host_of, worker_names
 from tests.deploy.processes import eventually, free_port
 
 
@@ -140,7 +140,7 @@ def test_a_worker_joins_only_the_scheduler_that_it_was_given(fleet):
 
 def test_a_second_worker_at_one_address_is_refused(fleet):
     """A shared file of settings gives two workers one contact address."""
-    flags = f"--port={free_port()}", "--contact-address=127.0.1.1"
+    flags = f"--port={free_port()}", f"--contact-address={host_of(0)}"
     client = fleet.start(workers=1, flags=flags)
     second, seen = fleet.worker("w1", machine=1, flags=flags), set()
 

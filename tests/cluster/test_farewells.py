@@ -9,7 +9,7 @@ import pytest
 
 from slackwater.core.scheduler.base.leases import is_rebooted
 from slackwater.protocol.coordination import Process
-from tests.cluster.fleet import given_up
+from tests.cluster.fleet import given_up, host_of
 from tests.cluster.test_truces import Beats
 from tests.deploy.processes import descendants, eventually, signal_all
 
@@ -24,7 +24,7 @@ def needs_namespaces():
 
 def contained_worker(fleet, name, machine):
     """No other process can see that it has ended."""
-    flags = [f"--name={name}", f"--host=127.0.1.{machine + 1}", "--slots=1", "--drain-timeout=1"]
+    flags = [f"--name={name}", f"--host={host_of(machine)}", "--slots=1", "--drain-timeout=1"]
     with Path(fleet.folder, f"{name}.log").open("ab") as log:
         fleet.processes[name] = subprocess.Popen(
             [*CONTAINED, sys.executable, "-m", "slackwater", "worker", fleet.address, *flags],

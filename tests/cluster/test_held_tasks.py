@@ -12,7 +12,7 @@ from contextlib import closing
 import pytest
 
 from slackwater import Queue, get_worker, wait
-from tests.cluster.fleet import given_up
+from tests.cluster.fleet import given_up, host_of
 from tests.deploy.processes import eventually, free_port
 
 OUTAGE_SECONDS = 8  # the length of the fault: over twice a lease
@@ -237,7 +237,7 @@ def test_a_task_that_may_be_running_out_of_reach_starts_nowhere_else(fleet):
             time.sleep(0.05)
 
     fleet.scheduler("--recovery-wait=1")
-    fleet.worker("w0", wired=True, flags=[f"--contact-address=127.0.1.1:{free_port()}"])
+    fleet.worker("w0", wired=True, flags=[f"--contact-address={host_of(0)}:{free_port()}"])
     result = fleet.client().submit(work)
     eventually(log.exists)
     fleet.stop("scheduler")

@@ -278,7 +278,7 @@ def test_a_package_outlasts_its_client_and_a_restart_and_is_then_deleted(fleet):
 
     fleet.worker("w1", machine=1, flags=["--log-level=info"])
     assert second.result() == first.result()
-    assert "fetched 'teamlib' from 127.0.1.1:" in fleet.log("w1")
+    assert f"fetched 'teamlib' from {host_of(0)}:" in fleet.log("w1")
 
     for piece in fleet.folder.glob("spill-*/*-files/*.pieces/0"):
         with piece.open("r+b") as file:

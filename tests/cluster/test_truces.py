@@ -7,7 +7,7 @@ import dask
 import pytest
 
 from slackwater import KilledWorker
-from tests.cluster.fleet import given_up
+from tests.cluster.fleet import given_up, host_of
 from tests.deploy.processes import eventually, free_port
 
 OUTAGE_SECONDS = 8  # the length of the fault: twice a lease
@@ -137,7 +137,7 @@ def test_a_task_that_runs_once_fails_if_its_lease_lapses(fleet):
 
 def test_the_only_workers_task_waits_for_an_operator_if_it_is_out_of_reach(fleet):
     fleet.scheduler()
-    fleet.worker("w0", wired=True, flags=[f"--contact-address=127.0.1.1:{free_port()}"])
+    fleet.worker("w0", wired=True, flags=[f"--contact-address={host_of(0)}:{free_port()}"])
     beats = Beats(fleet.folder).start(client := fleet.client())
     fleet.cut("w0")
     fleet.worker("w1", machine=1)
@@ -150,7 +150,7 @@ def test_the_only_workers_task_waits_for_an_operator_if_it_is_out_of_reach(fleet
 
 def test_a_juror_is_seen_to_have_ended_though_another_has_taken_its_name(fleet):
     fleet.scheduler()
-    fleet.worker("w0", wired=True, flags=[f"--contact-address=127.0.1.1:{free_port()}"])
+    fleet.worker("w0", wired=True, flags=[f"--contact-address={host_of(0)}:{free_port()}"])
     beats = Beats(fleet.folder).start(client := fleet.client())
     fleet.cut("w0")
     fleet.restart("scheduler")

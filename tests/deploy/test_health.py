@@ -5,6 +5,7 @@ import socket
 from http.client import HTTPConnection
 
 from slackwater.runtime.health import MOST_CALLERS
+from tests.cluster.fleet import host_of
 from tests.deploy.processes import eventually, free_port
 
 
@@ -17,7 +18,7 @@ def probe(host, port, path):
 
 
 def test_a_worker_is_alive_without_a_scheduler_and_ready_only_with_one(fleet):
-    worker, scheduler = ("127.0.1.1", free_port()), ("127.0.0.1", free_port())
+    worker, scheduler = (host_of(0), free_port()), ("127.0.0.1", free_port())
     fleet.worker("w0", flags=[f"--health-port={worker[1]}"])
     eventually(lambda: probe(*worker, "/health") == (200, "ok"))
     assert probe(*worker, "/ready") == (503, "waiting for the scheduler")
