@@ -44,3 +44,8 @@ processes as cores.
 | Dask's threads shared a plugin's SQLite connection | A test | A lock |
 | Scripts got `WrongToken` from the shared cluster, in one run | Not shown. No test leaves a token set, which is now checked. A scheduler in another network namespace can publish one under the same port | They are given the token |
 | A stuck task's neighbours in `test_board.py` had not ended after 120 s, in one run | Not traced. It passed 48 of 48 times, four at once on two busy cores | None |
+
+**A third search.** `test_inherited_leases.py` failed once in a full run, and in none of 72 runs by itself. Tests that ran side by side
+shared their loopback addresses and their token, so another test's worker could take a killed worker's port and answer for it. The
+scheduler then rightly stopped waiting. Narrowing `ip_local_port_range` to 400 ports, in a network namespace, makes such meetings
+common: the test failed 3 of 24 times beside other fleets, and 0 of 40 once each test process had addresses of its own.

@@ -14,6 +14,7 @@ import pytest
 
 from slackwater import Client, LimitExceeded, fire_and_forget, get_worker, worker_client
 from slackwater.config.limits import MIB
+from tests.cluster.fleet import host_of
 
 
 def package(folder, version, weights=b""):
