@@ -12,14 +12,10 @@ import time
 import cloudpickle
 import pytest
 
-from slackwater import Client, ClusterError, DataLost, LocalCluster, get_client, wait
+from slackwater import Client, ClusterError, DataLost, LocalCluster, Lock, get_client, wait
 from tests.deploy.processes import eventually, free_port
 
 cloudpickle.register_pickle_by_value(sys.modules[__name__])
-
-
-def bug(name):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
 
 
 def until(condition, seconds=120):
@@ -101,16 +97,18 @@ class Desk:
     def take(self, _):
         pass
 
-    def start_thread(self, folder):
+    def start_thread(self, folder, asks):
         def work():
             until((folder / "go").exists)
             try:
-                self.outcome = get_client().submit(abs, -1).result(120)
+                with Lock("desk"):
+                    self.outcome = get_client().submit(abs, -1).result(120)
             except ValueError as error:
                 self.outcome = str(error)
             (folder / "done").touch()
 
-        get_client()
+        if asks:
+            get_client()
         threading.Thread(target=work, daemon=True).start()
 
 
@@ -125,10 +123,10 @@ def test_a_dropped_call_is_heard_though_an_earlier_ones_argument_crashed(fleet):
     assert is_refused(client.close)
 
 
-@bug("actors-thread-has-no-client-between-calls")
-def test_an_actors_thread_has_its_client_between_calls(client, tmp_path):
+@pytest.mark.parametrize("has_asked", [True, False])
+def test_an_actors_thread_has_its_client_between_calls(client, tmp_path, has_asked):
     desk = client.submit(Desk, actor=True).result(120)
-    desk.start_thread(tmp_path).result(120)
+    desk.start_thread(tmp_path, has_asked).result(120)
     (tmp_path / "go").touch()
     eventually((tmp_path / "done").exists)
     assert desk.outcome == 1

@@ -29,7 +29,7 @@ _fetching: ContextVar[object] = ContextVar("fetching", default=None)
 _first_change: list[dask.config.set] = []  # undoing it undoes the later ones too
 _in_use: ContextVar[Any] = ContextVar("in_use", default=None)
 _bound: WeakKeyDictionary[Any, Any] = WeakKeyDictionary()  # the clients of locks, queues and so on
-lend_client: Callable[[worker.Task], Any] | None = None  # set by this package, from `inside`
+lend_client: Callable[[worker.Task | None], Any] | None = None  # set from `inside`
 
 
 def _renew_lock() -> None:
@@ -47,7 +47,8 @@ def current() -> Any:
 def require() -> Any:
     if (client := current()) is not None:
         return client
-    if (task := worker.task) is None or lend_client is None:
+    task = worker.task
+    if lend_client is None or not (task or worker.actors_access):
         raise ValueError("there is no default client: make one with Client()")
     return lend_client(task)
 

@@ -18,13 +18,16 @@ _lock = Lock()
 _client: Client | None = None
 
 
-def lend_client(task: worker.Task) -> Client:
-    """Makes a client of the task's user the default, until the task ends."""
+def lend_client(task: worker.Task | None) -> Client:
+    """Makes a client of the task's user the default, until the task ends.
+
+    Between an actor's calls there is no task, and the client is that of the actor's maker.
+    """
     global _client
     with _lock:
         if (current := defaults.current()) is not None:  # another of its threads came first
             return current  # type: ignore[no-any-return]
-        access = task.ask_for_access()
+        access = task.ask_for_access() if task else worker.access_between_tasks()
         if _client is not None and not _serves(_client, access.token):
             # Otherwise it is open for as long as its futures, or the actor, refer to it.
             if not (_client.link.session.holds.keys_by_id() or worker.has_actor):
@@ -34,6 +37,8 @@ def lend_client(task: worker.Task) -> Client:
             _client = Client(access.scheduler, token=access.token, set_as_default=False)
             _client.depth = access.depth + 1
         _client.parent = access.key
+        if task is None:
+            return _client
         defaults.add(_client)
         worker.renew_client = defaults.require
         if task.sets_up:  # its forks could not use the link

@@ -31,10 +31,10 @@ class Home:
 
 def make(_: bytes, kind: Callable[..., object], /, *args: Any, **kwargs: Any) -> Home:
     """The first argument is random, so that no other task is ever taken for this one."""
-    if worker.task is not None and worker.task.is_tied:
+    if (task := worker.task) is not None and task.is_tied:
         raise RuntimeError(_TIED)
     home = Home(kind(*args, **kwargs))
-    worker.has_actor = True
+    worker.has_actor, worker.actors_access = True, task.ask_for_access() if task else None
     return home
 
 

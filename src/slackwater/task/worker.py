@@ -150,7 +150,7 @@ class Task:
     def ask_for_access(self) -> Access:
         with self._link.lock:
             if task is not self:
-                raise ValueError("the task that started this thread has ended")
+                return access_between_tasks()
             if self.access is None:
                 answer = self._link.exchange(NeedAccess())
                 assert isinstance(answer, Access)
@@ -237,6 +237,7 @@ folder = SimpleNamespace(path="")  # the local directory
 current: Worker | None = None  # set only in task processes
 task: Task | None = None
 has_actor = False  # this process is an actor's, so nothing is tidied between its tasks
+actors_access: Access | None = None  # of the task that made it
 renew_client: Callable[[], object] | None = None  # once a task here has had a default client
 
 
@@ -249,6 +250,13 @@ def acting_as(worker: Worker) -> Iterator[None]:
         yield
     finally:
         current = before
+
+
+def access_between_tasks() -> Access:
+    """Only an actor's threads have any."""
+    if actors_access is None:
+        raise ValueError("the task that started this thread has ended")
+    return actors_access
 
 
 def end_if_stopped() -> None:
