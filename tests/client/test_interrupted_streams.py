@@ -19,7 +19,6 @@ class Result(int):
         return loaded, (int(self),)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/interrupt-drops-a-streams-result.md")
 def test_a_result_whose_fetch_is_interrupted_is_still_to_come(client):
     wait(futures := [client.submit(Result, number) for number in range(3)])
     stream = as_completed(futures, with_results=True)

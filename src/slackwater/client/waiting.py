@@ -84,6 +84,11 @@ def _has_failed(future: AnyFuture) -> bool:
     return False
 
 
+def _is_outcome(error: BaseException, future: AnyFuture) -> bool:
+    """Or else it interrupted the fetch."""
+    return isinstance(error, Exception) or task_of(future).status == "error"
+
+
 def fire_and_forget(obj: Any) -> None:
     """Runs these futures' tasks to their end, even if they are dropped or the client exits."""
     by_session: dict[Session, list[int]] = {}
@@ -159,9 +164,15 @@ class as_completed:
         return self
 
     def __next__(self) -> Any:
-        if futures := self._take(block=True, most=1):
-            return self._present(futures[0], self._ready)
-        raise StopIteration
+        if not (futures := self._take(block=True, most=1)):
+            raise StopIteration
+        ready = self._ready
+        try:
+            return self._present(futures[0], ready)
+        except BaseException as error:
+            if not _is_outcome(error, futures[0]):  # as at Ctrl-C: it is still to come
+                self._put_back(ready, futures)
+            raise
 
     next = __next__
 
@@ -248,7 +259,7 @@ class as_completed:
             while left:
                 batch.append(self._present(left.popleft(), left))
         except BaseException as error:
-            is_own = isinstance(error, Exception) or task_of(futures[len(batch)]).status == "error"
+            is_own = _is_outcome(error, futures[len(batch)])
             self._put_back(ready, futures[len(batch) or 1 :] if is_own else futures)
             if not (batch and is_own):
                 raise
@@ -286,8 +297,7 @@ class as_completed:
         except BaseException as error:
             if task.cancelled():
                 return future, error
-            is_outcome = isinstance(error, Exception) or task.status == "error"
-            if is_outcome and not self.raise_errors:
+            if _is_outcome(error, future) and not self.raise_errors:
                 return future, (type(error), error, error.__traceback__)
             if isinstance(error, StopIteration | StopAsyncIteration):  # which would end the loop
                 raise RuntimeError(f"the task {task.key!r} raised {error!r}") from error
