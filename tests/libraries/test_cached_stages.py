@@ -3,12 +3,8 @@
 import dask
 import dask.dataframe as dd
 import pandas as pd
-import pytest
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TypeError, reason="journal/bugs/cached-step-cannot-begin-a-stage.md"
-)
 def test_cached_steps_take_a_table_each(default):
     def priced(rows, table, name):
         return rows.assign(**{name: rows.k.map(table)})

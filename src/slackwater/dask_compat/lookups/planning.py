@@ -36,7 +36,9 @@ def expressions(top: Any) -> list[Any]:
     firsts = first_steps(top)
     while waiting:
         if (expr := waiting.pop())._name not in found:
-            expr = found[expr._name] = _planned(staged(with_cache(expr), firsts), sifted)
+            stand_in = with_cache(expr)  # whose steps are staged in their turn
+            stand_in = staged(expr, firsts) if stand_in is expr else stand_in
+            expr = found[expr._name] = _planned(stand_in, sifted)
             waiting += expr.dependencies()
     return list(found.values())
 
