@@ -96,6 +96,6 @@ write to end, and then takes it over.
 ## What it does not cover
 
 Users' own writing functions, writes of two connected clients, and a rerun on another cluster.
-A write in a task's child process. Inputs that are read by a user's own function, through a view,
+A write in a task's child process. Inputs that are read by a user's own function,
 or by xarray from anything but Zarr. A request that has wholly left its machine and is then delayed in the network or the
 store, and one of a task's program.

@@ -25,10 +25,10 @@ def uri(tmp_path):
     with closing(sqlite3.connect(tmp_path / "shop.db")) as link:
         ROWS.to_sql("orders", link)
         link.execute("create view late as select * from orders where a > 9")
+        link.execute("create view later as select * from late where a > 19")
     return f"sqlite:///{tmp_path}/shop.db"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/delayed-call-hides-a-writes-input.md")
 def test_a_folder_that_is_read_through_delayed_calls_is_not_cleared(default, tmp_path):
     ROWS.to_parquet(tmp_path / "rows.parquet")
     with suppress(ValueError):
@@ -37,21 +37,24 @@ def test_a_folder_that_is_read_through_delayed_calls_is_not_cleared(default, tmp
     assert (tmp_path / "rows.parquet").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/delayed-call-hides-a-writes-input.md")
 def test_a_table_that_is_read_through_delayed_calls_is_not_replaced(default, uri):
     rows = through_calls(dd.read_sql_table("orders", uri, "id", npartitions=2))
     with pytest.raises(ValueError, match="you are reading"):
         rows.to_sql("orders", uri, if_exists="replace", compute=False)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/view-hides-a-writes-input.md")
-def test_a_table_that_is_read_through_a_view_is_not_replaced(default, uri):
-    rows = dd.read_sql_table("late", uri, "id", npartitions=2)
+@pytest.mark.parametrize("view", ["late", "later"])
+def test_a_table_that_is_read_through_a_view_is_not_replaced(default, uri, view):
+    rows = dd.read_sql_table(view, uri, "id", npartitions=2)
     with pytest.raises(ValueError, match="you are reading"):
         rows.to_sql("orders", uri, if_exists="replace", compute=False)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/staged-parts-are-read-on-s3.md")
+def test_a_view_of_another_table_is_no_obstacle(default, uri):
+    dd.read_sql_table("later", uri, "id", npartitions=2).to_sql("copy", uri, if_exists="replace")
+    assert len(pd.read_sql_table("copy", uri)) == 20
+
+
 def test_readers_skip_the_parts_that_a_killed_writer_left_in_a_bucket(default):
     with S3() as s3:
         s3.objects["lake/2026/log.csv"] = b"1\n2\n3\n"

@@ -13,6 +13,7 @@ from typing import Any
 from fsspec.spec import AbstractFileSystem
 from fsspec.utils import glob_translate
 
+from slackwater.dask_compat.writing.drafts import is_in_a_home
 from slackwater.objects import is_plain_s3
 
 _PATTERN = re.compile(r"(s3a?://[^*?\[:/]+/)[^:]*\*[^:]*(?<!/)")
@@ -24,7 +25,10 @@ def find_files(
     open_url: Callable[[Any], tuple[Any, list[str]]],
     search: Callable[[Snapshot, str], list[str]],
 ) -> tuple[Any, list[str]]:
-    """The file system and paths that `open_url` gives, but on S3 the first is a `Snapshot`."""
+    """The file system and paths that `open_url` gives, but on S3 the first is a `Snapshot`.
+
+    The parts that a writer has staged are not data.
+    """
     match = _PATTERN.fullmatch(url) if isinstance(url, str) else None
     if not (
         match
@@ -32,10 +36,10 @@ def find_files(
         and (paths := search(snapshot := Snapshot(fs), fs._strip_protocol(url)))
     ):
         fs, paths = open_url(url)
-        if not is_plain_s3(fs):
-            return fs, paths
-        snapshot = Snapshot(fs)
-    snapshot.expect(paths, reads_all=False)
+        snapshot = Snapshot(fs) if is_plain_s3(fs) else fs
+    paths = [each for each in paths if not is_in_a_home(each)]
+    if type(snapshot) is Snapshot:
+        snapshot.expect(paths, reads_all=False)
     return snapshot, paths
 
 

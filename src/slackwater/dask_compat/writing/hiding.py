@@ -1,4 +1,7 @@
-"""Keeps what a killed writer left on a disk from those of Dask's readers that search subfolders."""
+"""Keeps what a killed writer left from those of Dask's readers that search subfolders.
+
+Those that list a bucket through `find_files` skip it there.
+"""
 
 from __future__ import annotations
 
@@ -22,6 +25,19 @@ def install_for_disks(module: Any) -> None:
         return {path: found[path] for path in shown} if isinstance(found, dict) else shown
 
     kind.find = find
+
+
+def install_for_text(module: Any) -> None:
+    """Changes `dask.bag.text`, which opens files only to read them."""
+    original = module.open_files
+
+    def open_files(*args: Any, **kwargs: Any) -> Any:
+        files = original(*args, **kwargs)
+        if is_on():
+            files[:] = [each for each in files if not is_in_a_home(each.path)]
+        return files
+
+    module.open_files = open_files
 
 
 def install_for_parquet(module: Any) -> None:

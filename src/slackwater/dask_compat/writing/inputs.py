@@ -55,8 +55,10 @@ class Inputs:
         if kind in (list, tuple):
             is_data = len(value) > MOST_ITEMS and Inputs(value[:1]).is_empty
             return () if is_data else value
-        if kind is dict or kind is HighLevelGraph:
-            return [*(value if kind is dict else value.layers).values()]
+        if kind is dict:
+            return [*value.values()]
+        if isinstance(value, HighLevelGraph):
+            return [*value.layers.values()]
         if isinstance(value, Task):
             return [each for call in calls_in(value, {}) for each in self._look_at_call(*call)]
         if kind is DataNode:
@@ -161,18 +163,43 @@ def _place_of_fragment(wrapper: Any) -> Place:
 def reads_table(
     query: Any, read: Database, written: Database, schema: str | None, table: str
 ) -> bool:
-    """Both are one database. SQL as text may read any table that it has as a word."""
+    """Both are one database. Any SQL text, a view's too, may read a table that it has as a word."""
     import sqlalchemy as sa
 
-    word = re.compile(rf"(?<!\w){re.escape(table)}(?!\w)", re.IGNORECASE)
-    for each in sa.sql.visitors.iterate(query):
+    word = _word(table)
+    for each in (parts := list(sa.sql.visitors.iterate(query))):
         if isinstance(each, sa.TableClause) and each.name.lower() == table.lower():
             both = schema or _schema_of(written, table), each.schema or _schema_of(read, each.name)
             if None in both or both[0] == both[1]:
                 return True
         elif isinstance(each, sa.TextClause) and word.search(each.text):
             return True
-    return False
+    texts = [each.text for each in parts if isinstance(each, sa.TextClause)]
+    texts += (each.fullname for each in parts if isinstance(each, sa.TableClause))
+    return any(map(word.search, _views_in(texts, written)))
+
+
+def _views_in(texts: list[str], database: Database) -> list[str]:
+    """The definitions of the views that these name, and of those that those name."""
+    import sqlalchemy as sa
+
+    engine = sa.create_engine(database.uri, **database.options or {})
+    try:
+        catalogue, found = sa.inspect(engine), dict[tuple[str | None, str], str]()
+        schemas = catalogue.get_schema_names()
+        for text in (unread := list(texts)):  # grows as we go
+            for schema in [None, *(each for each in schemas if _word(each).search(text))]:
+                for view in catalogue.get_view_names(schema):
+                    if (schema, view) not in found and _word(view).search(text):
+                        found[schema, view] = catalogue.get_view_definition(view, schema)
+                        unread.append(found[schema, view])
+        return list(found.values())
+    finally:
+        engine.dispose()
+
+
+def _word(name: str) -> re.Pattern[str]:
+    return re.compile(rf"(?<!\w){re.escape(name)}(?!\w)", re.IGNORECASE)
 
 
 def _schema_of(database: Database, table: str) -> str | None:
