@@ -14,6 +14,7 @@ from faults.names import check_names
 from faults.observer import DEFAULTS, MARGIN_SECONDS
 from faults.plan import FORGETTING, MISTAKES, RESTARTING
 from faults.record import CANCELLED, SECOND_START, Link, Outcome, Record, Violation
+from faults.suspensions import check_suspensions
 from slackwater.config.limits import HEARTBEAT_SECONDS, MIB
 from slackwater.protocol import workers
 from slackwater.protocol.base import session_of
@@ -29,7 +30,7 @@ def check(record: Record) -> None:
     of_copies = list(check_copies(record))  # first, since it finds what may be made again
     for each in (_answers, _names, _memory, _executions, _logs, check_exchanges, check_undone):
         record.violations += each(record)
-    record.violations += of_copies
+    record.violations += [*of_copies, *check_suspensions(record)]
     for link in record.links:
         if not link.of_client and link.said:
             record.violations += [*_pauses(record, link), *_eviction(record, link)]
@@ -98,6 +99,7 @@ def _executions(record: Record) -> Iterator[Violation]:
         allowed += record.remade[record.keys.get(task, 0)]
         is_once = "/rank-" in task or "/_append-" in task
         crawled = 0 if is_once else record.crawled[record.keys.get(task, 0)]
+        crawled = min(crawled, _starts_before_effect(events))
         if any(event == "unwound" for event, _ in events):
             yield Violation("unwound", f"{task}: {events}")
         elif len(finished) > allowed and profile in ONCE_ONLY:
@@ -109,6 +111,16 @@ def _executions(record: Record) -> Iterator[Violation]:
             is_cancelled = "/sleep-" in task or f"{CANCELLED}/" in task
             if not (is_cancelled or ("/_fail-" in task and events[-1][0] == "raised")):
                 yield Violation("cut-short", f"{task}: {events}")
+
+
+def _starts_before_effect(events: list[tuple[str, str]]) -> int:
+    """That came to nothing, before any run of it had one. A place ends with its time."""
+    kinds = [kind for kind, _ in sorted(events, key=lambda each: _time(each[1]))]
+    return kinds[: kinds.index("acted")].count("started") - 1 if "acted" in kinds else len(kinds)
+
+
+def _time(place: str) -> float:
+    return float(place.partition(" at ")[2] or 0)
 
 
 def _announced(record: Record, task: str) -> int:

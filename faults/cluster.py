@@ -30,9 +30,11 @@ class Cluster:
     def __init__(self, record: Record, folder: Path) -> None:
         self.record = record
         self.router = Router(record.plan) if record.plan.routed else None
-        slow_disks = any(fault.kind == "slow-disk" for fault in record.plan.faults)
+        kinds = {fault.kind for fault in record.plan.faults}
         taps = record.plan.routed and record.plan.profile == "sick"  # `Stranded` needs the wire
-        self.launcher = Launcher(folder, self.router, slow_disks, taps)
+        self.launcher = Launcher(
+            folder, self.router, "slow-disk" in kinds, taps, "fail-disk" in kinds
+        )
         self.network = Network(record, self.launcher.token)
         self.network.on_passed = self._notice
         self.state = folder / "state"

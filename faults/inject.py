@@ -175,16 +175,11 @@ class Injector:
         process = self._cluster.processes[fault.victim]
         if fault.victim not in self._network.addresses:
             return  # it could not even size its shared memory
-        deadline = time.monotonic() + fault.seconds
-        # The limit covers shared memory too, which no failing disk does.
-        _limit_files(process.tree()[:1], max(MIB, ctypes.sizeof(Page)))
-        while time.monotonic() < deadline:
-            # A new task process inherits the limit, which would stop its writes to shared memory.
-            _limit_files(process.tree()[1:], resource.RLIM_INFINITY)
-            await asyncio.sleep(0.005)
-        for _ in range(2):  # a process that starts during the first sweep may have inherited it
-            _limit_files(process.tree(), resource.RLIM_INFINITY)
-            await asyncio.sleep(0.005)
+        # The limit covers shared memory too, which no failing disk does. A new task process
+        # inherits it, and lifts it as it starts: see slow_disk/sitecustomize.py.
+        _limit_files(process, max(MIB, ctypes.sizeof(Page)))
+        await asyncio.sleep(fault.seconds)
+        _limit_files(process, resource.RLIM_INFINITY)
 
     async def cut_worker(self, fault: Fault) -> None:
         await self._cut(fault, [SCHEDULER])
@@ -350,7 +345,8 @@ def _both_ways(name: str, others: list[str]) -> list[Way]:
     return [way for other in others for way in ((name, other), (other, name))]
 
 
-def _limit_files(pids: list[int], size: int) -> None:
-    for pid in pids:
-        with contextlib.suppress(ProcessLookupError):
-            resource.prlimit(pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+def _limit_files(process: Process, size: int) -> None:
+    with contextlib.suppress(ProcessLookupError):
+        if process.alive:
+            limits = size, resource.RLIM_INFINITY
+            resource.prlimit(process.child.pid, resource.RLIMIT_FSIZE, limits)

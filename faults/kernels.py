@@ -13,6 +13,7 @@ from xxhash import xxh3_64_intdigest
 
 from slackwater.bench import kernels
 from slackwater.bench.kernels import Words
+from slackwater.system import writes
 from slackwater.task import worker
 
 T = TypeVar("T")
@@ -23,11 +24,18 @@ TRACE_VARIABLE = "FAULTS_TRACE"  # a file, in which a node's tasks note that the
 def traced(name: str, pace: float, function: Callable[..., T], *arguments: Any) -> T:
     _note(name, "started")
     try:
-        result = kernels.at_pace(pace, function, *arguments)
+        result = kernels.at_pace(pace, _call, name, function, *arguments)
     except BaseException as error:
         _note(name, "raised" if isinstance(error, Exception) else "unwound")
         raise
     _note(name, "finished")
+    return result
+
+
+def _call(name: str, function: Callable[..., T], *arguments: Any) -> T:
+    result = function(*arguments)
+    if writes.page is not None and writes.page.effects:
+        _note(name, "acted")
     return result
 
 

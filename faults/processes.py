@@ -65,12 +65,13 @@ class Launcher:
         router: Router | None = None,
         slow_disks: bool = False,
         taps: bool = False,
+        failing_disks: bool = False,
     ) -> None:
         """With `slow_disks`, a worker's disk has the rate in the file that `disk_of` names.
         With `taps`, the scheduler is run by `faults.tap`."""
         self._taps = taps
         self.folder = folder
-        self._slow_disks = slow_disks
+        self._slow_disks, self._failing_disks = slow_disks, failing_disks
         self.router = router
         self.token = secrets.token_hex(16)
         self.started: list[Process] = []
@@ -115,6 +116,7 @@ class Launcher:
         variables = {TRACE_VARIABLE: str(self.folder / "trace" / node.name)}
         if self._slow_disks:
             variables["FAULTS_DISK"] = str(self.disk_of(node))
+        if self._slow_disks or self._failing_disks:
             variables["PYTHONPATH"] = _python_path(ROOT / "faults" / "slow_disk")
         return await self._execute(
             node.name,

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from faults.plan import Fault, Plan
+from faults.plan import SICKNESSES, Fault, Plan
 from slackwater.protocol.base import Message
 
 CANCELLED = "-cancelled"  # ends the name of a job whose unneeded tasks may be stopped
@@ -20,6 +20,14 @@ SECOND_START = "start again"  # in the warning that a user gets of one
 class Violation(NamedTuple):
     check: str
     text: str
+
+
+class Suspension(NamedTuple):
+    """Of a machine, as sick."""
+
+    at: float
+    host: str
+    reason: str
 
 
 @dataclass(eq=False)
@@ -57,6 +65,13 @@ class Injected:
 
     def __post_init__(self) -> None:
         self.copied = self.copied or self.began
+
+    @property
+    def over(self) -> float:
+        """One that stays until the jobs have ended is on record as ending at once."""
+        kind, recovers = self.fault.kind, self.fault.manner == "recovering"
+        stays = not recovers if kind in SICKNESSES else kind in ("part-peers", "abandon")
+        return math.inf if stays else self.ended
 
     def overlaps(self, began: float, ended: float | None) -> bool:
         return began < self.ended and self.began < (ended or math.inf)
@@ -133,6 +148,7 @@ class Record:
     warned: Counter[int] = field(default_factory=Counter)  # of second starts, by key
     remade: Counter[int] = field(default_factory=Counter)  # runs allowed for a slow machine, by key
     crawled: Counter[int] = field(default_factory=Counter)  # times given back for a crawl
+    suspensions: list[Suspension] = field(default_factory=list)
     peaks: list[tuple[str, int, int]] = field(default_factory=list)  # node, peak and cap
     passed_cap: dict[str, float] = field(default_factory=dict)  # by when
     excesses: dict[str, str] = field(default_factory=dict)  # in which processes
@@ -162,6 +178,7 @@ class Record:
             *(f"{check}: {text}" for check, text in self.violations),
             *map(str, self.plan.nodes),
             *(f"{when(i.began)} to {when(i.ended)}: {i.fault} {i.detail}" for i in self.injected),
+            *(f"{when(at)}: {host} was suspended: {why}" for at, host, why in self.suspensions),
             *(f"{when(began)}: a leader began" for began in self.terms.values()),
             *(f"{when(o.began)} to {when(o.ended or math.inf)}: {o}" for o in self.outcomes),
             *(f"{link} to {link.scheduler}: {link.ended_by} ended it at {when(link.ended)}"

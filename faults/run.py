@@ -40,6 +40,7 @@ from faults.processes import ROOT, Process
 from faults.record import Injected, Load, Outcome, Record, Violation
 from faults.router import ISOLATED
 from faults.standbys import StandbyCluster
+from faults.suspensions import is_suspended, read_suspensions
 from faults.tap import read_tap
 from slackwater.core.scheduler.workers.verdicts import SICK
 from slackwater.deploy.machine import raise_file_limit
@@ -156,6 +157,7 @@ async def _run(record: Record, folder: Path, skipped: list[str]) -> None:
         _search_listings(cluster)
     finally:
         await cluster.close()
+        _note_suspensions(cluster)
         for log in (folder / "logs").iterdir():
             record.logs[log.name] = log.read_text(errors="replace")
             if cluster.launcher.token in record.logs[log.name]:
@@ -236,6 +238,13 @@ async def _note_verdicts(cluster: Cluster) -> None:
             record.exercised[f"{'sick' if host in sick else 'other'} machines named as slow"] += 1
 
 
+def _note_suspensions(cluster: Cluster) -> None:
+    record, logs = cluster.record, cluster.launcher.folder / "logs"
+    paths = [logs / name for name in record.plan.schedulers if (logs / name).exists()]
+    text = "\n".join(path.read_text(errors="replace") for path in paths)
+    record.suspensions = read_suspensions(record, text)
+
+
 async def _read_outcomes(record: Record, clients: Process, working: asyncio.Event) -> None:
     assert clients.child.stdout
     outcomes: dict[str, Outcome] = {}
@@ -263,15 +272,17 @@ async def _await_tidy(cluster: Cluster) -> None:
     if kinds.intersection(("drop-packets", "part-peers")):
         deadline += SHUNNED_SECONDS
     hosts = {node.name: node.host for node in record.plan.nodes}
-    harmed = {hosts.get(injected.fault.victim) for injected in record.injected}
     while True:
-        status = await cluster.observer.ask("status")
-        # A machine that had a fault may still be suspended. No other may be.
+        status, now = await cluster.observer.ask("status"), time.monotonic()
+        _note_suspensions(cluster)
+        # A machine may still be serving its term, and `check_suspensions` judges why.
         paused = [
             w
             for w in status["workers"]
             if w["state"] != "running"
-            if not (w["paused"].startswith(SICK) and hosts.get(w["name"], "") in harmed)
+            if not (
+                w["paused"].startswith(SICK) and is_suspended(record, hosts[w["name"]], now, now)
+            )
         ]
         left = {
             "tasks": status["tasks"],

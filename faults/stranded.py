@@ -3,16 +3,16 @@
 from __future__ import annotations
 
 import math
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Iterator
 from statistics import median, median_high
 
-from faults.plan import SICKNESSES
 from faults.record import Injected, Link, Record, Said
+from faults.suspensions import is_suspended
 from slackwater.config.limits import INLINE_BYTES
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Fence
-from slackwater.protocol.tasks import Crawling
+from slackwater.protocol.tasks import Acted, Crawling
 
 SICK_DISK = SICK_LINK = 16  # times as slow as most, by the rates that workers report
 STRANDED_SECONDS = 5.0  # that it would take to get what is there
@@ -20,7 +20,7 @@ LAPSE_SECONDS = 120.0  # for which a disk's rate stands if no later use shows ot
 RECENT_SECONDS = 4.0  # 5 in the docs, less a report's and a review's delay in dating a rate
 OVERDUE = 4.0  # 5 s in the docs, less a task's way to its worker
 QUEUED_SECONDS = 10.0  # from the decision until the task is sent
-UNSEEN_SECONDS = 2.0  # from a verdict until `status` has been read
+LOGGED_SECONDS = 0.1  # by which a verdict may be logged after its first orders
 STARVED_SECONDS = 7.0  # 8 in the docs, less the count in which the fault began
 TIMED_SECONDS = 1.0  # likewise 2, if its own fetches show it
 CRAWLED_SECONDS = 3.0  # that a running task must have lost before it leaves
@@ -45,6 +45,10 @@ class Stranded:
             self._blocks.update(task.deps if task.sections else ())
             for dep in task.deps:
                 self._users[dep].append(key)
+        self._takers = defaultdict[int, list[int]](list)  # with each result of an exchange
+        for key, deps in self._inputs.items():
+            for dep in deps:
+                self._takers[dep].append(key)
         self._sizes: dict[int, int] = {}
         self._held = defaultdict[Link, set[int]](set)
         self._on_disk = defaultdict[Link, set[int]](set)
@@ -59,15 +63,21 @@ class Stranded:
         ] = {}  # under which fault of its own, and when
         self._fetching: dict[tuple[Link, int], str] = {}  # from which machine
         self._timed_sick = defaultdict[str, float](lambda: -math.inf)  # however little is on it
+        self._timed_link = defaultdict[str, float](lambda: -math.inf)  # by its own fetches
         self._sent = defaultdict[Link, set[int]](set)  # its unfinished tasks
         self._sent_at: dict[tuple[Link, int], float] = {}
         self._busy_since: dict[Link, float] = {}
         self._remaking: dict[int, Link] = {}  # for its copy there
         self._unexplained: set[int] = set()  # made again, and not yet for a stranded result
+        self._purposes: dict[int, set[int]] = {}  # the stranded results that a gone one could serve
+        self._served = defaultdict[int, set[int]](set)  # those that it has been made again for
+        self._explained: set[int] = set()  # in that way, of the unexplained
+        self._sending = defaultdict[Link, deque[tuple[float, int]]](deque)  # bytes so far, by time
         self._overdue: dict[int, float] = {}  # when a task that had long waited for it was recalled
         self._remade: set[tuple[Link, int]] = set()  # once for each holder
         self._spares: set[tuple[Link, int]] = set()  # that have been allowed, until they end
         self._crawling: set[tuple[Link, int]] = set()  # tasks, on a machine that is short of cores
+        self._acted: set[tuple[Link, int]] = set()
 
     def stored(self, link: Link, result: workers.Held | workers.Done | workers.Fetched) -> None:
         self._held[link].add(key := result.key)
@@ -80,7 +90,7 @@ class Stranded:
         elif isinstance(result, workers.Done) and key in self._remaking:
             self._remade.add((self._remaking.pop(key), key))
         elif isinstance(result, workers.Done) and key in self._sizes:
-            self._unexplained.add(key)
+            self._made_again(key)
         if not isinstance(result, workers.Fetched):
             self._sizes[key] = result.size
 
@@ -96,6 +106,10 @@ class Stranded:
                     self._busy_since[link] = said.at
                 self._sent[link].add(message.key)
                 self._sent_at[link, message.key] = said.at
+                if message.key in self._sizes and not self._holders(message.key, said.at):
+                    self._purposes[message.key] = self._stranded_takers(message.key, said.at)
+            case Acted():
+                self._acted.add((link, message.key))
             case workers.Done() | workers.Erred():
                 self._sent[link].discard(message.key)
                 if isinstance(message, workers.Done):
@@ -105,7 +119,8 @@ class Stranded:
                 for key in (each for each in message.keys if (link, each) in self._crawling):
                     self._crawling.remove((link, key))
                     waited = said.at - self._sent_at.get((link, key), -math.inf)
-                    self._record.crawled[key] += waited >= CRAWLED_SECONDS
+                    is_harmless = (link, key) not in self._acted
+                    self._record.crawled[key] += is_harmless and waited >= CRAWLED_SECONDS
             case Crawling() if any(self._faults(self._hosts[link.peer], ["slow-cpu"], said.at, 2)):
                 self._crawling.update((link, key) for key in message.keys)
             case workers.Recall() if said.at - self._busy_since.get(link, math.inf) > OVERDUE:
@@ -117,6 +132,12 @@ class Stranded:
                 self._judge_disk(link, said.at)
             case workers.Health():
                 self._link_rates[link] = message.network_rate
+                for host in set(self._hosts.values()):
+                    if self._fetches_slowly(host, said.at):
+                        self._timed_link[host] = said.at
+                (counts := self._sending[link]).append((said.at, message.sent))
+                while counts[0][0] < said.at - STRANDED_SECONDS:
+                    counts.popleft()
                 if message.disk_rate != self._rates.get(link, 0.0):
                     self._rates[link], self._measured[link] = message.disk_rate, said.at
                 for each in self._rates:  # it may be another's rate that shows one to be slow
@@ -152,21 +173,7 @@ class Stranded:
 
     def may_run_again(self, key: int, holder: Link, order: Said) -> bool:
         """Of a result that no other machine has. If so, the record allows one more run of it."""
-        if self._sizes.get(key, math.inf) <= INLINE_BYTES:
-            return False
-        host, lately = self._hosts.get(holder.peer, ""), order.at - QUEUED_SECONDS
-        has_slow_disk = any(self._faults(host, ["slow-disk"], order.at, LAPSE_SECONDS))
-        on_disk = self._on(host, self._on_disk, order.at) if has_slow_disk else set()
-        is_overdue = min(self._timed_sick[host], self._overdue.get(key, -math.inf)) > lately
-        by_disk = key in on_disk and (self._sick_disk[host] > lately or is_overdue)
-        by_exchange = self._held_up[host] > lately and any(
-            each in self._blocks or each in on_disk for each in _reach(key, self._users)
-        )
-        fault, awaited = self._awaited.get(host, (None, -math.inf))
-        lasted = min(order.at, _end(fault)) - fault.began if fault else 0.0
-        proof = TIMED_SECONDS if self._fetches_slowly(host, order.at) else STARVED_SECONDS
-        by_verdict = awaited > lately and lasted >= proof
-        if not (by_disk or by_exchange or by_verdict) or (holder, key) in self._remade:
+        if not self._is_stranded(key, holder, order.at):
             return False
         if key not in self._remaking:  # a task may be sent to one worker after another
             self._remaking[key] = holder
@@ -174,11 +181,54 @@ class Stranded:
             self._record.exercised["results remade for a slow machine"] += 1
         return True
 
-    def _allow(self, key: int) -> None:
-        """And one of each input that has just been made again for it, and of their inputs."""
-        stack, crossed = [key], set[int]()
+    def _is_stranded(self, key: int, holder: Link, now: float) -> bool:
+        if self._sizes.get(key, math.inf) <= INLINE_BYTES or (holder, key) in self._remade:
+            return False
+        host, lately = self._hosts.get(holder.peer, ""), now - QUEUED_SECONDS
+        has_slow_disk = any(self._faults(host, ["slow-disk"], now, LAPSE_SECONDS))
+        on_disk = self._on(host, self._on_disk, now) if has_slow_disk else set()
+        is_overdue = min(self._timed_sick[host], self._overdue.get(key, -math.inf)) > lately
+        by_disk = key in on_disk and (self._sick_disk[host] > lately or is_overdue)
+        by_exchange = self._held_up[host] > lately and any(
+            each in self._blocks or each in on_disk for each in _reach(key, self._users)
+        )
+        fault, awaited = self._awaited.get(host, (None, -math.inf))
+        lasted = min(now, fault.over) - fault.began if fault else 0.0
+        proof = TIMED_SECONDS if self._timed_link[host] > lately else STARVED_SECONDS
+        by_verdict = awaited > lately and lasted >= proof
+        is_given_up = is_suspended(self._record, host, lately, now + LOGGED_SECONDS)
+        return by_disk or (is_given_up and (by_exchange or by_verdict))
+
+    def _stranded_takers(self, key: int, now: float) -> set[int]:
+        """The stranded results that are made from one which is gone, through others that are."""
+        found, seen, stack = set[int](), set[int](), [key]
         while stack:
-            self._record.remade[key := stack.pop()] += 1
+            for each in (each for each in self._takers[stack.pop()] if each not in seen):
+                seen.add(each)
+                if not (holders := self._holders(each, now)):
+                    stack += [each] * (each in self._sizes or each in self._gathered)
+                elif self.share_a_machine(holders) and self._is_stranded(each, holders[0], now):
+                    found.add(each)
+        return found
+
+    def _made_again(self, key: int) -> None:
+        """Once for each stranded result that needs it, whose own run may then be called off."""
+        self._unexplained.add(key)
+        self._explained.discard(key)
+        if unserved := self._purposes.pop(key, set()) - self._served[key]:
+            self._served[key].add(min(unserved))
+            self._explained.add(key)
+            self._record.remade[key] += 1
+
+    def _holders(self, key: int, now: float) -> list[Link]:
+        return [link for link, keys in self._held.items() if key in keys and link.ended > now]
+
+    def _allow(self, stranded: int) -> None:
+        """And one of each input that has just been made again for it, and of their inputs."""
+        stack, crossed = [stranded], set[int]()
+        while stack:
+            key = stack.pop()
+            self._record.remade[key] += key == stranded or key not in self._explained
             inputs = set(self._inputs.get(key, ()))
             stack += (inputs & self._unexplained) | ((inputs & self._gathered) - crossed)
             self._unexplained -= inputs
@@ -231,15 +281,20 @@ class Stranded:
         return SICK_LINK * min(rates[host], default=math.inf) <= usual
 
     def _judge_relayed(self, host: str, now: float) -> None:
+        """A cut has no rate, so this goes by what the machine says that it has lately sent."""
+        there = (each for link, each in self._sending.items() if self._hosts[link.peer] == host)
+        recent = ([size for at, size in each if at > now - STRANDED_SECONDS] for each in there)
+        sent = sum(sizes[-1] - sizes[0] for sizes in recent if sizes)
         for each in self._faults(host, CUTS, now):
-            self._awaited[host] = each, now
+            if MISMEASURED * self._bytes(self._on(host, self._held, now)) > sent:
+                self._awaited[host] = each, now
 
     def _faults(
         self, host: str, kinds: list[str], now: float, lapse: float = 0.0
     ) -> Iterator[Injected]:
         for each in self._record.injected:
             is_there = each.fault.kind in kinds and self._hosts[each.fault.victim] == host
-            if is_there and each.began < now < _end(each) + lapse:
+            if is_there and each.began < now < each.over + lapse:
                 yield each
 
     def _on(self, host: str, keys: dict[Link, set[int]], now: float) -> set[int]:
@@ -248,13 +303,6 @@ class Stranded:
 
     def _bytes(self, keys: set[int]) -> int:
         return sum(self._sizes.get(key, 0) for key in keys)
-
-
-def _end(injected: Injected) -> float:
-    """One that stays until the jobs have ended is on record as ending at once."""
-    fault = injected.fault
-    stays = fault.manner != "recovering" if fault.kind in SICKNESSES else fault.kind == "part-peers"
-    return math.inf if stays else injected.ended
 
 
 def _host(address: str) -> str:

@@ -7,7 +7,7 @@ from __future__ import annotations
 
 import argparse
 import gc
-from collections import defaultdict
+from collections import Counter, defaultdict
 from random import Random
 from typing import Any, NamedTuple
 
@@ -54,6 +54,18 @@ class LakeWorld(JoinWorld):
     def __init__(self, seed: int) -> None:
         super().__init__(seed, default_policies)
         self.ends: dict[str, dict[str, float]] = defaultdict(dict)  # by group and machine
+        self._spare_runs = Counter[int]()
+
+    def began(self, task: Task) -> None:
+        """With no fault but slowness, only a spare run repeats a task, or remakes its table."""
+        if task.finishes:
+            run = self.workers[task.worker].machine.assigned[task.key].run
+            held = (each.machine.store.copies.get(task.key) for each in self.workers.values())
+            is_gone = task.group == "table" and not any(each and each.number for each in held)
+            self._spare_runs[task.key] += bool(run.fence) and (run.is_optional or is_gone)
+
+    def may_finish_again(self, task: Task) -> bool:
+        return task.finishes <= 1 + self._spare_runs[task.key]
 
     def finished(self, key: int) -> None:
         super().finished(key)
@@ -110,7 +122,6 @@ def run_night(machines: int, seed: int = 1, files_a_worker: int = FILES_A_WORKER
         times = {host: n * random.lognormvariate(0, drift) for host, n in slowdowns.items()}
         for worker in world.workers.values():
             worker.slowdowns = [times[worker.host]]
-        world.faults += len(set(times.values())) > 1  # so a task may finish twice
         began, speed = world.clock.now, sum(WORKERS_A_MACHINE / n for n in times.values())
         yield from client.wait(wanted)
         figures.extend([world.clock.now - began, sum(each.seconds for each in tasks) / speed])

@@ -208,11 +208,14 @@ class World:
     def reported(self, keys: list[int]) -> None:
         """A user has been told that these have finished."""
 
+    def may_finish_again(self, task: Task) -> bool:
+        return bool(self.faults or self.retried)
+
     def finished(self, key: int) -> None:
         task = self.work.tasks[key]
         task.finishes += 1
         self.work.finishes += 1
-        if task.finishes > 1 and not (self.faults or self.retried):
+        if task.finishes > 1 and not self.may_finish_again(task):
             raise Violation(f"{task} finished twice without any fault")
 
     def retired(self, worker: Worker) -> None:

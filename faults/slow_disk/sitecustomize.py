@@ -2,16 +2,17 @@
 
 The file that FAULTS_DISK names holds two doubles: the bytes a second that the disk moves, or 0
 while it is well, and the time at which it will have done all that it has been asked.
+
+A limit on files' sizes stands for a failing disk, and is the worker's alone: its children lift it.
 """
 
 import fcntl
 import os
+import resource
 import struct
 import time
 from collections.abc import Callable
 from typing import Any
-
-from slackwater.system import ranges
 
 
 def _slowed(call: Callable[..., Any], size_of: Callable[[Any], int]) -> Callable[..., Any]:
@@ -35,6 +36,10 @@ def _take_turn(size: int) -> None:
     time.sleep(max(free_at - time.monotonic(), 0))
 
 
-os.pwrite = _slowed(os.pwrite, len)
-os.preadv = _slowed(os.preadv, lambda buffers: sum(map(len, buffers)))
-ranges.read_ranges = _slowed(ranges.read_ranges, lambda numbers: sum(numbers[1::3]))
+resource.setrlimit(resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY, resource.RLIM_INFINITY))
+if "FAULTS_DISK" in os.environ:
+    from slackwater.system import ranges
+
+    os.pwrite = _slowed(os.pwrite, len)
+    os.preadv = _slowed(os.preadv, lambda buffers: sum(map(len, buffers)))
+    ranges.read_ranges = _slowed(ranges.read_ranges, lambda numbers: sum(numbers[1::3]))

@@ -1,5 +1,6 @@
 """Each check must fire on a record that breaks its promise, and only then."""
 
+from collections import Counter
 from dataclasses import replace
 
 import pytest
@@ -7,12 +8,14 @@ import pytest
 from faults.checks import check
 from faults.copies import check_copies, check_exchanges
 from faults.plan import Fault, NodePlan, Plan
-from faults.record import Call, Injected, Link, Outcome, Record, Said
+from faults.record import Call, Injected, Link, Outcome, Record, Said, Suspension
+from faults.suspensions import check_suspensions, is_suspended, read_suspensions
 from slackwater.config.limits import MIB
+from slackwater.core.scheduler.workers import verdicts
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Fence
 from slackwater.protocol.stamps import Stamps
-from slackwater.protocol.tasks import Crawling
+from slackwater.protocol.tasks import Acted, Crawling
 
 SOURCE, ANSWER = (1 << 32) + 1, (1 << 32) + 2
 
@@ -203,7 +206,14 @@ class Sick(Story):
         self.say(self.a, workers.Health(disk_rate=own * MIB))
         self.say(self.b, workers.Health(disk_rate=others * MIB))
 
-    def remakes(self, after=2):
+    def suspend(self):
+        reasons = {"slow-link": verdicts.SLOW, "slow-disk": verdicts.DISK}
+        reason = reasons.get(self.fault.fault.kind, verdicts.RELAYED)
+        self.record.suspensions.append(Suspension(self.now, "host-a", reason))
+
+    def remakes(self, after=2, is_suspended=True):
+        if is_suspended:
+            self.suspend()
         self.now += after
         self.tell(self.b, workers.Run(SOURCE, 0, b"", [], 1, 0, 0, False, 0))
 
@@ -748,3 +758,109 @@ def test_a_running_task_leaves_only_a_machine_that_has_long_crawled(kind, waited
     story.say(story.a, Crawling([ANSWER], waited, 5), workers.Returned([ANSWER]))
     story.broken()
     assert story.record.crawled[ANSWER] == allowed
+
+
+@pytest.mark.parametrize(
+    ("events", "is_reported", "expected"),
+    [
+        ("started started acted finished", False, []),
+        ("started acted started acted finished", False, ["restarted"]),
+        ("started started finished", True, ["restarted"]),
+    ],
+)
+def test_a_crawl_excuses_no_start_after_a_side_effect(events, is_reported, expected):
+    story = Sick("slow-cpu")
+    story.tell(story.a, workers.Run(ANSWER, 0, b"", [], 1, 0, 0, False, 0))
+    story.now += 4
+    story.say(story.a, *[Acted(ANSWER)] * is_reported)
+    story.say(story.a, Crawling([ANSWER], 4, 5), workers.Returned([ANSWER]))
+    traced = [(event, f"a at {at}") for at, event in enumerate(events.split())]
+    story.record.executions["task"], story.record.keys["task"] = traced[::-1], ANSWER
+    check(story.record)
+    assert [each.check for each in story.record.violations] == expected
+
+
+@pytest.mark.parametrize("kind", ["slow-link", "slow-disk", "cut-peers"])
+def test_nothing_is_run_again_for_the_bytes_of_a_machine_that_is_not_suspended(kind):
+    story, named = Sick(kind), ["host-a:1"]
+    story.measures(3)
+    story.now = 9
+    story.say(story.b, workers.Awaited(named, [], named))
+    story.remakes(0, is_suspended=False)
+    assert story.broken() == ["needless-run"]
+
+
+@pytest.mark.parametrize(("rate", "expected"), [(3, []), (30, ["needless-run"])])
+def test_a_cut_machine_s_results_are_run_again_only_if_they_would_take_long(rate, expected):
+    story = Sick("cut-peers")
+    for _ in range(45):
+        story.say(story.a, workers.Health(sent=int(story.now * rate * MIB)))
+    story.say(story.b, workers.Awaited([], [], ["host-a:1"]))
+    story.remakes(0)
+    assert story.broken() == expected
+
+
+@pytest.mark.parametrize(
+    ("runs", "is_suspended", "excused"), [(1, True, 1), (2, True, 1), (1, False, 0)]
+)
+def test_an_input_runs_once_for_a_stranded_result_whose_own_run_is_called_off(
+    runs, is_suspended, excused
+):
+    story, table = Sick("slow-link"), ANSWER + 2
+    story.client.said[0].message.tasks[0].deps = [table]
+    story.client.said[0].message.tasks.append(clients.TaskSpec(table, "more", 0, [], b""))
+    made, freed = workers.Done(table, 1, MIB, 6, 0, 0.1), workers.Free([(table, 1)])
+    story.say(story.b, made)
+    story.now = 15
+    story.say(story.b, workers.Awaited(["host-a:1"], []))
+    if is_suspended:
+        story.suspend()
+    for _ in range(runs):
+        story.tell(story.b, freed, workers.Run(table, 0, b"", [], 1, 0, 0, False, 0))
+        story.say(story.b, made)
+    story.broken()
+    assert story.record.remade == Counter({table: excused})
+
+
+@pytest.mark.parametrize(
+    ("kinds", "victim", "lasts", "at", "reason", "is_allowed"),
+    [
+        (["slow-link"], "a", 12, 9, verdicts.SLOW, True),
+        (["slow-link"], "b", 12, 9, verdicts.SLOW, False),
+        (["slow-link"], "a", 12, 50, verdicts.SLOW, False),
+        (["slow-link"], "a", 12, 9, verdicts.CRAWLING, False),
+        (["slow-link"], "a", 12, 9, verdicts.NO_ROUTE, False),
+        (["cut-peers"], "a", 0.5, 9, verdicts.RELAYED, False),
+        (["kill-task"], "a", 12, 9, verdicts.SLOW, False),
+        (["kill"] * 2, "a", 1, 9, verdicts.LOST, False),
+        (["kill"] * 3, "a", 1, 9, verdicts.LOST, True),
+    ],
+)
+def test_only_a_fault_of_the_kind_that_is_named_excuses_a_suspension(
+    kinds, victim, lasts, at, reason, is_allowed
+):
+    record = Sick("garbage").record
+    record.injected = [Injected(Fault(0, k, victim, "recovering", lasts), 0, lasts) for k in kinds]
+    record.suspensions = [Suspension(at, "host-a", reason)]
+    assert [e.check for e in check_suspensions(record)] == ["wrongly-suspended"] * (not is_allowed)
+
+
+def test_a_logged_suspension_has_a_term_which_a_reconnection_does_not_lengthen():
+    record = Sick("slow-link").record
+    line = (
+        "2026-01-01 00:00:{:02},998 WARNING slackwater.runtime.scheduler.main: pause: 'a': {}: {}"
+    )
+    log = "\n".join(line.format(at, verdicts.SICK, verdicts.SLOW) for at in (0, 20, 50))
+    record.suspensions = read_suspensions(record, log)
+    times = [record.suspensions[0].at + after for after in (-1, 25, 40, 100, 115)]
+    assert [is_suspended(record, "host-a", at, at) for at in times] == [0, 1, 0, 1, 0]
+
+
+@pytest.mark.parametrize(("others", "expected"), [(300, []), (30, ["needless-run"])])
+def test_a_link_that_was_timed_as_sick_stays_so_when_it_has_slowed_its_readers(others, expected):
+    story = Sick("slow-link")
+    story.say(story.a, workers.Health(network_rate=3 * MIB))
+    story.say(story.b, workers.Health(network_rate=others * MIB))
+    story.say(story.b, workers.Health(network_rate=3 * MIB), workers.Awaited(["host-a:1"], []))
+    story.remakes()
+    assert story.broken() == expected
