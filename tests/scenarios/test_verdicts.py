@@ -118,9 +118,6 @@ def test_a_reconnection_neither_ends_a_verdict_nor_calls_off_its_second_runs():
     assert not (stage.cluster.workers["w0"].open or stage.cluster.workers["w1"].open)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/sound-copy-calls-off-no-run.md"
-)
 def test_a_copy_that_has_reached_a_sound_worker_calls_off_a_second_run():
     stage, answers = machines(), []
 

@@ -173,20 +173,24 @@ def remake_silent(cluster: Cluster, lifecycle: Lifecycle, blocks: list[Result]) 
 
 
 def calls_off(cluster: Cluster, task: Task) -> bool:
-    """Whether a second run is not needed after all, as its silent holder has been heard, or its
-    slow disk has been read meanwhile."""
+    """Whether a second run is not needed after all, as its silent holder has been heard, or
+    meanwhile its slow disk has been read, or a sound worker has got a copy."""
     holders = task.result.holders or ()
     if holder := cluster.hedged.pop(task.key, None):
         return holder in holders and holder.alive and not (holder.silent or holder.unreachable)
-    if cluster.steered.get(task.key) != [] or len(holders) != 1:
+    if cluster.steered.get(task.key) != []:
         return False
-    holder = next(iter(holders))
-    slow, is_open = holder.slow, holder.alive and not holder.unreachable
-    if is_read := bool(
-        slow and slow.disk > slow.link == 1 and is_open and task.key not in holder.on_disk
-    ):
+    if is_at_hand := any(_can_send(cluster, each, task.result) for each in holders):
         del cluster.steered[task.key]
-    return is_read
+    return is_at_hand
+
+
+def _can_send(cluster: Cluster, holder: Worker, result: Result) -> bool:
+    if not holder.alive or holder.unreachable or holder.silent:
+        return False
+    if slow := holder.slow:
+        return slow.disk > slow.link == 1 and result.key not in holder.on_disk
+    return not (holder.shunned or _is_on_sick_disk(cluster, result, holder))
 
 
 def drop_stranded(arbiter: Arbiter, result: Result) -> None:
