@@ -8,6 +8,7 @@ from scenarios.stage import Stage, on
 from benchmarks.placement import PACE
 from simulator import Faults, World, fleet_lake, shapes
 from slackwater.config.limits import GIB, MIB
+from slackwater.core.scheduler.placement import levelling
 from slackwater.core.scheduler.placement.levelling import Levelling
 
 
@@ -35,6 +36,8 @@ def test_its_backlog_moves_while_the_others_are_still_busy(monkeypatch):
 def test_a_machine_gives_large_parts_though_each_of_its_workers_has_few(monkeypatch):
     monkeypatch.setattr(fleet_lake, "DRIFT", 0.3)
     levelled = fleet_lake.run_night(machines=3)
+    monkeypatch.setattr(levelling, "LINK_TASKS", 0)  # so that a link rests between two parts
+    assert levelled.crossed_mib > 1.1 * fleet_lake.run_night(machines=3).crossed_mib
     monkeypatch.setattr(Levelling, "tick", lambda _: None)
     assert levelled.scored < 0.98 * fleet_lake.run_night(machines=3).scored
 
@@ -47,17 +50,19 @@ def test_one_early_machine_is_sent_no_more_than_its_link_carries():
     stage.cluster.network_rate = 2e6  # as earlier copies would have shown
 
     def program(client):
-        counts = 70, 90, 90, 90, 140, 140, 140
+        counts = 100, *[130] * 6
         homes = [f"w{index}" for index, count in enumerate(counts) for _ in range(count)]
         parts = [client.task("read", size=8 * MIB, options=on(each)) for each in homes]
         client.submit(parts, parts)
         yield from client.wait(parts)
+        for name, times in ("w4", 1.4), ("w5", 1.7), ("w6", 2.0):  # each is found late in its turn
+            stage.cause.slow_tasks(name, times)
         scores.extend(client.task("score", [each], seconds=0.4) for each in parts)
         yield from shapes.finish(client, scores)
 
     stage.add_client(program)
     assert stage.run_until(lambda: scores, 60)
-    stage.run_for(6.0)  # so no worker is idle yet
+    stage.run_for(8.0)  # so no worker is idle yet
     tasks = [each for each in stage.cluster.tasks.values() if each.worker and each.deps]
     awaited = Counter(each.worker for each in tasks if each.deps[0].key not in each.worker.held)
     assert 0 < max(awaited.values()) <= 2
