@@ -55,3 +55,23 @@ def test_one_that_has_changed_only_objects_is_told_apart(tmp_path):
 )
 def test_no_other_may(tmp_path, change):
     assert not reported(tmp_path, **change)
+
+
+@pytest.mark.parametrize("is_cpu", [False, True])
+def test_a_look_that_takes_long_does_not_make_each_wait_a_new_one(tmp_path, monkeypatch, is_cpu):
+    reported(tmp_path)
+    clock, said, read = {"now": 1000.0, "cpu": 0.0}, [], Dialling._unanswered
+
+    def read_slowly(dialling):
+        clock["now"] += 0.2
+        clock["cpu"] += 0.2 * is_cpu
+        return read(dialling)
+
+    monkeypatch.setattr(time, "monotonic", lambda: clock["now"])
+    monkeypatch.setattr(time, "thread_time", lambda: clock["cpu"])
+    monkeypatch.setattr(Dialling, "_unanswered", read_slowly)
+    dialling, task = Dialling(said.append, tmp_path), Watched(1, 990.0, 5, Page(sent_to=8333))
+    for _ in range(15):
+        dialling.look([task])
+        clock["now"] += 1
+    assert said

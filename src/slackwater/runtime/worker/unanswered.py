@@ -17,7 +17,7 @@ from slackwater.system.gate_page import Page
 from slackwater.system.writes import SIGNS
 
 LOOK_SECONDS = 1.0  # at least, between looks at the kernel's table
-REST_TIMES = 200  # as long as the last one took, since the table has every socket of the machine
+REST_TIMES = 200  # the CPU time of the last one, since the table has every socket of the machine
 PAUSE_SECONDS = 20.0  # between a library's tries, past which a wait is a new one
 RESENDING_SECONDS = 2.0  # at least, that it takes to send a packet as often as this finds:
 # twice again to connect (state 2), or four times on an open connection (state 1).
@@ -47,8 +47,9 @@ class Dialling:
         due = [e for e in running if now - e.started > RESENDING_SECONDS and _only_port(e.page)]
         if not due or now < self._rests_until:
             return
-        ports = self._unanswered()
-        self._rests_until = now + max(LOOK_SECONDS, REST_TIMES * (time.monotonic() - now))
+        used, ports = time.thread_time(), self._unanswered()
+        rest = min(REST_TIMES * (time.thread_time() - used), PAUSE_SECONDS / 2)
+        self._rests_until = now + max(LOOK_SECONDS, rest)
         waiting = [e for e in due if ports and _only_port(e.page) in map(ports.get, self._files(e))]
         spells = self._spells = {
             k: e for k, e in self._spells.items() if now < e[1] + PAUSE_SECONDS
