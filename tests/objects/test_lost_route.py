@@ -1,8 +1,10 @@
 """One machine has no route to the bucket."""
 
+import asyncio
 import contextlib
 import os
 import socket
+import urllib.error
 import urllib.request
 
 import dask.dataframe as dd
@@ -105,6 +107,26 @@ def test_a_task_whose_packets_are_dropped_does_not_wait_for_its_timeout(routed, 
     assert sorted(written.n.compute(scheduler="sync")) == list(range(8))
 
 
+def test_a_read_over_plain_http_goes_to_another_machine(routed):
+    def through_urllib():
+        with contextlib.suppress(urllib.error.HTTPError):
+            urllib.request.urlopen(os.environ["AWS_ENDPOINT_URL"]).close()
+        return os.environ["AWS_ENDPOINT_URL"]
+
+    def through_aiohttp():
+        import aiohttp
+
+        async def get():
+            async with aiohttp.request("GET", os.environ["AWS_ENDPOINT_URL"]):
+                return os.environ["AWS_ENDPOINT_URL"]
+
+        return asyncio.run(get())
+
+    client, _, closed = routed
+    for read in through_urllib, through_aiohttp:
+        assert client.submit(read, **ON_THE_CUT).result(120) != closed
+
+
 def test_no_other_failure_after_a_connection_moves_a_task(routed):
     client, _, closed = routed
 
@@ -112,10 +134,20 @@ def test_no_other_failure_after_a_connection_moves_a_task(routed):
         with socket.create_connection(address) as feed:
             raise TimeoutError(f"no more after {feed.recv(1)}")
 
-    def go_on_without_a_cache():
+    def go_on_without_a_cache(kind):
         with contextlib.suppress(OSError):
             urllib.request.urlopen(closed)
-        raise FileNotFoundError(os.environ["AWS_ENDPOINT_URL"])
+        raise kind(os.environ["AWS_ENDPOINT_URL"])
+
+    def go_on_to_a_damaged_file():
+        import pyarrow as pa
+
+        with contextlib.suppress(OSError):
+            urllib.request.urlopen(closed)
+        try:
+            pa.decompress(b"damaged", 100, "gzip")
+        except OSError as error:
+            raise ValueError(os.environ["AWS_ENDPOINT_URL"]) from error
 
     with socket.create_server(("127.0.0.1", 0)) as server:
         taking = client.submit(take_from, server.getsockname(), **ON_THE_CUT)
@@ -123,4 +155,7 @@ def test_no_other_failure_after_a_connection_moves_a_task(routed):
     with reader:
         reader.send(b"1")
         assert str(taking.exception(120)) == "no more after b'1'"
-    assert str(client.submit(go_on_without_a_cache, **ON_THE_CUT).exception(120)) == closed
+    for kind in FileNotFoundError, OSError, TimeoutError:
+        failing = client.submit(go_on_without_a_cache, kind, **ON_THE_CUT)
+        assert str(failing.exception(120)) == closed
+    assert str(client.submit(go_on_to_a_damaged_file, **ON_THE_CUT).exception(120)) == closed

@@ -5,7 +5,6 @@ A replay's uploads are left out. A second run is stopped before any other change
 
 from __future__ import annotations
 
-import errno
 import os
 import sys
 from collections.abc import Callable
@@ -16,6 +15,7 @@ from slackwater.protocol.changes import OBJECTS
 from slackwater.serialization import exception_chain
 from slackwater.system import sources, writes
 from slackwater.system.imports import after_import
+from slackwater.task.effects import sockets
 from slackwater.task.plugins import claims
 
 if TYPE_CHECKING:
@@ -38,7 +38,7 @@ def is_out_of_reach(error: BaseException) -> bool:
     got no answer, and the task has sent nothing to any other port."""
     if (page := writes.page) is None or page.dialled < 0:  # it may have taken a feed's records
         return False
-    if page.dialled and any(map(_may_be_of_connecting, exception_chain(error))):
+    if page.dialled and any(map(sockets.is_from_dialler, exception_chain(error))):
         return page.sent_to in (0, page.dialled)
     if (errors := sys.modules.get("botocore.exceptions")) is None:
         return False
@@ -49,13 +49,6 @@ def is_out_of_reach(error: BaseException) -> bool:
     urls = (urlsplit(str(each.kwargs.get("endpoint_url", ""))) for each in failed)
     ports = {0, *(each.port or (80 if each.scheme == "http" else 443) for each in urls)}
     return bool(failed) and page.sent_to in ports
-
-
-def _may_be_of_connecting(error: BaseException) -> bool:
-    """Arrow raises a plain OSError, with no number."""
-    if type(error) is OSError:
-        return error.errno in (None, errno.EHOSTUNREACH, errno.ENETUNREACH)
-    return isinstance(error, ConnectionError | TimeoutError)
 
 
 class Buckets:

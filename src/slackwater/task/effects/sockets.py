@@ -16,12 +16,14 @@ from typing import Any
 
 from slackwater.system import writes
 from slackwater.system.imports import after_import
+from slackwater.task.process.descriptors import connects
 
 _PLUMBING = "socket", "ssl", "asyncio", "selectors", "uvloop"
 # Their requests are seen from above, go to the cluster, or are lines of a log.
 _HTTP = "http", "urllib3", "aiohttp", "aiohappyeyeballs", "httpcore"
 _READ = *_HTTP, "psycopg2", "slackwater", "logging"
 _is_for_httpx = ContextVar("is_for_httpx", default=False)  # which connects in tasks of anyio's
+_connects = 0  # the gate's count, when one of Python's sockets last connected
 
 
 def watch(note: Callable[[int], object], note_request: Callable[[], object]) -> None:
@@ -46,6 +48,19 @@ def callers(frame: FrameType | None) -> list[str]:
         packages.append(str(frame.f_globals.get("__name__")).partition(".")[0])
         frame = frame.f_back
     return packages
+
+
+def is_from_dialler(error: BaseException) -> bool:
+    """Whether it was raised by the code that asked for the latest connection. Arrow's errors have
+    no type or number of their own, so only that tells them from a task's."""
+    if not isinstance(error, OSError) or (last := error.__traceback__) is None:
+        return False
+    while last.tb_next is not None:
+        last = last.tb_next
+    module = str(last.tb_frame.f_globals.get("__name__"))
+    if (package := module.partition(".")[0]) == "pyarrow":
+        return error.errno is None and connects() > _connects
+    return module == __name__ or package in (*_PLUMBING, *_HTTP)
 
 
 def _watch_httpx(note_request: Callable[[], object], module: Any) -> None:
@@ -80,6 +95,7 @@ def _install(note: Callable[[int], object], module: Any) -> None:
 
     def watched(reach: Callable[..., Any]) -> Callable[..., Any]:
         def note_and_reach(link: Any, *args: Any) -> Any:
+            global _connects
             if (is_local := link.family == module.AF_UNIX) or link.type == module.SOCK_STREAM:
                 packages = callers(sys._getframe().f_back)
                 if not (_is_read(packages) or (is_local and "multiprocessing" in packages[:2])):
@@ -87,6 +103,7 @@ def _install(note: Callable[[int], object], module: Any) -> None:
                 try:
                     return reach(link, *args)
                 finally:
+                    _connects = connects()
                     writes.gate().slackwater_may_abort(link.fileno(), _may_be_reset(packages))
             return reach(link, *args)
 
