@@ -40,5 +40,5 @@ So a crawl costs about 5 s and the work that was done, as a loss does.
 ## What is left
 
 - A task that has had an effect, has sent a command on a plain socket, has a client, is `once` or is tied there stays, however slowly it goes.
-- An effect in the microseconds between the look and the kill is repeated, as after a loss.
+- An effect between the look and the kill [fails the task](bugs/effect-as-a-leaving-task-is-killed.md), as in a restart for memory.
 - A machine that is under four times slower keeps its running tasks. So does one whose host steals its cores in slices too short to delay a timer.

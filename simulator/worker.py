@@ -135,8 +135,9 @@ class Worker(Peer):
         self.report(events.SlotSaid(index, message))
 
     def slot_ended(self, index: int) -> None:
-        del self.slots[index]
-        self.report(events.Ended(index))
+        slot = self.slots.pop(index)
+        has_commanded = slot.task is not None and slot.task.habits.commands
+        self.report(events.Ended(index, slot.is_seen_to_have_acted or has_commanded))
 
     def serve(self, transfer: Transfer) -> None:
         if self.blocked:

@@ -4,8 +4,10 @@ import pytest
 from scenarios.stage import Stage
 
 from simulator import shapes
+from simulator.slot import Slot
 from simulator.work import Habits
 from slackwater.config.limits import GIB
+from slackwater.protocol.base import Cause
 from slackwater.protocol.clients import Options
 from slackwater.protocol.tasks import Leave
 
@@ -75,6 +77,32 @@ def test_a_run_that_is_told_to_leave_does_unless_it_has_had_an_effect(has_effect
     stage.cluster.tell(worker, Leave([each.number for each in worker.runs.values()], "it must"))
     assert stage.run_until(lambda: client.completed, 30) and not client.failures
     assert tasks[0].runs == 2 - has_effect
+
+
+@pytest.mark.parametrize("habits", [Habits(marked=True), Habits(commands=True)])
+@pytest.mark.parametrize("retries", [0, 1])
+def test_an_effect_just_as_a_leaving_task_is_killed_is_not_repeated(monkeypatch, habits, retries):
+    def act_and_die(slot, kill=Slot.kill):
+        if slot.task:
+            slot.task.habits = habits
+            slot.task.excuse(Cause.CRASHED)
+        kill(slot)
+
+    monkeypatch.setattr(Slot, "kill", act_and_die)
+    stage, tasks = Stage(1), []
+
+    def program(client):
+        tasks.append(client.task("fit", seconds=SECONDS, options=Options(retries=retries)))
+        client.submit(tasks, tasks)
+        failure = yield from client.collect(tasks)
+        assert failure is None if retries else failure and "side effect" in failure.text
+
+    client = stage.add_client(program)
+    assert stage.run_until(lambda: tasks and tasks[0].runs, 5)
+    worker = stage.cluster.workers["w0"]
+    stage.cluster.tell(worker, Leave([each.number for each in worker.runs.values()], "it must"))
+    assert stage.run_until(lambda: client.completed, 30)
+    assert tasks[0].runs == 1 + retries
 
 
 def test_a_machine_that_crawls_with_no_task_is_given_none():

@@ -8,13 +8,13 @@ from __future__ import annotations
 from dataclasses import dataclass
 
 from slackwater.core.worker.endings import may_run_again
-from slackwater.core.worker.events import Commanded, Hindered
+from slackwater.core.worker.events import Commanded, Ended, Hindered
 from slackwater.core.worker.processes.process import Process
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
 from slackwater.core.worker.tasks import Tasks
-from slackwater.protocol.base import Output
+from slackwater.protocol.base import Cause, Failure, Output
 from slackwater.protocol.tasks import Crawling as Report
 from slackwater.protocol.tasks import Leave, MayLeave
 
@@ -33,7 +33,10 @@ class _Spell:
 class Crawling:
     """A task leaves once a spell has cost it as much time as it would take to get as far again. So
     it ends at most about twice as late as it could have, whenever the machine recovers. One pause
-    is no spell, however long, and a task that may have had a side effect stays."""
+    is no spell, however long, and a task that may have had a side effect stays.
+
+    It may have one just as it is killed. So it goes back only once its process has ended, when the
+    record of its effects is final."""
 
     def __init__(self, store: Store, slots: Slots, tasks: Tasks) -> None:
         self._store = store
@@ -43,6 +46,7 @@ class Crawling:
         self._crawls = False  # by the latest measurement
         self._commanders: set[Task] = set()  # that are running
         self._orders: list[Leave] = []
+        self._leaving: dict[int, tuple[Task, str]] = {}  # and why, by the process that is ending
 
     def hindered(self, news: Hindered) -> None:
         """The driver has just reported any effects."""
@@ -86,6 +90,22 @@ class Crawling:
             self._give_back(list(named), order.reason)
         self._commanders.clear()
 
+    def ended(self, news: Ended) -> None:
+        task, reason = self._leaving.pop(news.slot, (None, ""))
+        if task is None or self._tasks.assigned.get(task.run.key) is not task:
+            return
+        if task.abandoned:
+            return self._tasks.endings.end(task)
+        if news.may_have_acted and not task.run.may_start_again:
+            text = (
+                f"was stopped, because {reason}, but had a side effect just then, so it was not "
+                "started again. Check what it had done, and then retry it"
+            )
+            return self._tasks.endings.end(task, Failure(Cause.CRASHED, text))
+        text = f"RuntimeWarning: a task was stopped and will start again, because {reason}"
+        self._tasks.printing.say(Output(task.run.key, "warning", text))
+        self._tasks.endings.end(task)
+
     def _loss(self, slot: Process, news: Hindered) -> float:
         """0 unless its task has lost most of its time."""
         if slot.task is None or (age := self._store.now - slot.started) < WINDOW_SECONDS:
@@ -95,11 +115,10 @@ class Crawling:
         return lost if lost >= CRAWLING * seconds else 0.0
 
     def _give_back(self, slots: list[Process], reason: str) -> None:
-        text = f"RuntimeWarning: a task was stopped and will start again, because {reason}"
         for slot in slots:
             if (task := slot.task) and task not in self._commanders and _is_harmless(slot, task):
-                self._tasks.printing.say(Output(task.run.key, "warning", text))
-                self._tasks.endings.end(task)
+                self._leaving[slot.index] = task, reason
+                self._slots.end(slot)
 
 
 def _is_harmless(slot: Process, task: Task) -> bool:

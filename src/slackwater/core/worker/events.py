@@ -210,6 +210,7 @@ class Ended(Struct, gc=False):
     """Answers an End."""
 
     slot: int
+    may_have_acted: bool = False  # as in Acted or Commanded, by all that its last task ever did
 
 
 NodeEvent = Found | Connected | Signal | Rates | Measured | Unfreed

@@ -142,7 +142,7 @@ class WorkerMachine:
             events.SlotSaid: lambda said: tasks.slot_said(said.slot, said.message),
             events.SlotDied: tasks.endings.died,
             events.Acted: tasks.endings.acted,
-            events.Ended: lambda ended: slots.ended(slots.at(ended.slot)),
+            events.Ended: self._ended,
             events.Received: self._assembling.received,
             events.Written: lambda it: store.written(it.copy, it.error, it.packed_size, it.is_kept),
             events.Shrinks: lambda it: store.shrinks(it.copy, it.estimate),
@@ -160,6 +160,10 @@ class WorkerMachine:
         if (kind := type(event)) not in _ROUTINE or (type(event) is Run and event.urgent):
             self._is_pressed = True
         self._handlers.get(kind, self._handle_other)(event)
+
+    def _ended(self, event: events.Ended) -> None:
+        self._crawling.ended(event)
+        self.slots.ended(self.slots.at(event.slot))
 
     def collect(self, now: float) -> None:
         """Must come before anything that a process has said, or its death, is reported."""

@@ -178,6 +178,8 @@ class Effects:
         if not (changed.size or page.effects or may_have_taken):
             return b""
         listed, is_cut = dict.fromkeys(changed.listed()), changed.size > len(changed.text)
+        if ADDED in listed:  # its worker must still find that, if it is killed before it reports
+            page.dialled = -1
         changed.size = 0
         names = [each for each in listed if each[:1] not in _SIGNS and (each or not sets_up)]
         signed = {sign: {e[1:] for e in listed if e[:1] == sign} for sign in _SIGNS}
