@@ -53,6 +53,7 @@ from slackwater.runtime.serving import Errands
 from slackwater.runtime.worker.arena import Arena
 from slackwater.runtime.worker.board import SharedBoard
 from slackwater.runtime.worker.gate import Gate
+from slackwater.runtime.worker.hindrances import may_have_commanded
 from slackwater.runtime.worker.lookout import Lookout
 from slackwater.runtime.worker.meter import Meter
 from slackwater.runtime.worker.pacing import Pacing
@@ -366,14 +367,15 @@ class SlotDriver:
 
     def _end(self, index: int) -> None:
         def gone(_: object) -> None:
-            del self._processes[index]
+            gate = self._processes.pop(index).gate
             self._board.leave(index)
             shutil.rmtree(links, ignore_errors=True)
             self._discard(script)
             self._discard(stand_ins)
             _note_lost_teardowns(slot)
             if not self._closed:
-                self._report(events.Ended(index))
+                may_have_acted = gate.had_effect or may_have_commanded(gate.shared)
+                self._report(events.Ended(index, may_have_acted))
                 self._step()
 
         if not (process := self._processes.get(index)):
