@@ -1,0 +1,63 @@
+"""More ways for a write to misjudge whether its graph reads its target."""
+
+import sqlite3
+from contextlib import closing, suppress
+
+import dask
+import dask.bag as db
+import dask.dataframe as dd
+import pandas as pd
+import pytest
+
+from tests.libraries.databases import execute, postgres
+
+
+def is_open(name):
+    return pytest.mark.xfail(strict=True, reason=f"journal/bugs/{name}.md")
+
+
+@pytest.fixture
+def uri(tmp_path):
+    with closing(sqlite3.connect(tmp_path / "shop.db")) as link:
+        pd.DataFrame({"id": range(40), "paid": 1}).to_sql("orders", link, index=False)
+        link.execute("create view totals as select id, sum(paid) as revenue from orders group by 1")
+    return f"sqlite:///{tmp_path}/shop.db"
+
+
+@is_open("wrapped-reader-hides-a-writes-input")
+@pytest.mark.parametrize("annotation", ["once", "repeatable"])
+def test_an_annotated_reader_is_seen(default, uri, annotation):
+    with dask.annotate(**{annotation: True}):
+        rows = dd.read_sql_table("orders", uri, "id", npartitions=2)
+    with pytest.raises(ValueError, match="you are reading"):
+        rows.to_sql("orders", uri, if_exists="replace", compute=False)
+
+
+@is_open("wrapped-reader-hides-a-writes-input")
+def test_text_files_that_share_a_partition_are_seen(default, tmp_path):
+    (tmp_path / "a.txt").write_text("a\n")
+    lines = db.read_text(f"{tmp_path}/*.txt", files_per_partition=2)
+    rows = lines.map(lambda line: {"size": len(line)}).to_dataframe(meta={"size": int})
+    with suppress(ValueError):
+        rows.to_parquet(tmp_path, overwrite=True, compute=False)
+    assert (tmp_path / "a.txt").exists()
+
+
+@is_open("partition-hides-a-writes-input")
+@pytest.mark.parametrize(("read", "written"), [("events", "early"), ("early", "events")])
+def test_a_table_and_its_partition_have_the_same_rows(default, read, written):
+    with postgres() as blank:
+        uri = blank.format("owner")
+        execute(uri, "create table events(id int, month int) partition by list(month)")
+        execute(uri, "create table early partition of events for values in (1)")
+        execute(uri, "insert into events select generate_series(1, 40), 1")
+        rows = dd.read_sql_table(read, uri, "id", npartitions=2)
+        with pytest.raises(ValueError, match="you are reading"):
+            rows.to_sql(written, uri, if_exists="replace", compute=False)
+
+
+@is_open("views-word-refuses-a-write")
+def test_a_views_column_may_have_the_targets_name(default, uri):
+    rows = dd.read_sql_table("totals", uri, "id", npartitions=2)
+    rows.to_sql("revenue", uri, if_exists="replace")
+    assert len(dd.read_sql_table("revenue", uri, "id", npartitions=1)) == 40
