@@ -67,7 +67,8 @@ class Caching:
         return named is not None and result.task.key in named.uncovered
 
     def _is_vouched_for(self, result: Result) -> bool:
-        return result.batch.is_new or result.literal or result.key in self._named.kept
+        """A saved result looks like any literal, though its file may have been deleted."""
+        return result.batch.is_new or result.key in self._named.kept
 
     def _note_uncovered(self, key: int, what: str) -> None:
         if (task := self._cluster.tasks.get(key)) is not None and (count := self._withdraw(task)):
