@@ -11,8 +11,7 @@ Status: fixed
   and then it saw the first scheduler's stamp, which the second wrote late, and went on.
 - **Fix:** If any of a dataset's results has an object, `publish_dataset` waits for the stamp.
 - **Cost:** One more round trip to the scheduler for each dataset, and in that case a write to the
-  store. A store that is failing, or silent for 10 s, is not waited for. Until it has the stamp,
-  only a worker or the file `restored` shows an old folder, as the known issues say.
+  store. A failing store [was not waited for](failing-store-is-not-awaited-for-its-stamp.md) at first.
 - **Test:** `tests/core/test_store_stamp.py`, and
   `tests/cluster/test_store.py::test_an_old_state_folder_deletes_nothing_that_a_later_one_published`,
   which no longer waits

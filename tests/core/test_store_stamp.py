@@ -8,17 +8,20 @@ from slackwater.protocol.store import Deposit, Deposited, Errand, Stamp
 from slackwater.protocol.workers import Done
 from tests.core.desk import Desk
 
+OUTAGE = 3 * AWAITED_SECONDS
 
-def published_again():
+
+def published_again(is_stored=True):
     """Returns the store's errand with the stamp from before that, and a look at the answer."""
-    desk = Desk(store="s3://night")
+    desk = Desk(store="s3://night", longest_outage=OUTAGE)
     desk.worker("a")
     ann = desk.client(1)
     desk.handle(WorkerSpoke("a", [Done(key := ann.submit(), 1, MIB, 7, 0, 0.1)]))
     ann.change(Publish, "draw", [key], b"")
     desk.wait(1)
     (deposit,) = desk.heard("a", Deposit)
-    desk.handle(WorkerSpoke("a", [Deposited(deposit.number, deposit.object.name)]))
+    if is_stored:
+        desk.handle(WorkerSpoke("a", [Deposited(deposit.number, deposit.object.name)]))
     earlier = stamping(desk)
     ann.change(Publish, "later", [key], b"")
     request = ann.pose("stamped", dataset="later")
@@ -43,14 +46,29 @@ def test_an_earlier_stamp_does_not_end_the_wait():
     assert not answer().error
 
 
-def test_a_failing_store_does_not_stop_publishing():
+def test_a_stored_result_is_not_confirmed_until_a_failing_store_has_the_stamp():
     desk, _, answer = published_again()
+    desk.handle(StoreAnswered(stamping(desk), "it is down"))
+    assert answer(AWAITED_SECONDS + 1) is None
+    desk.handle(StoreAnswered(stamping(desk)))
+    assert not answer().error
+
+
+def test_the_publisher_is_told_if_the_store_never_takes_the_stamp():
+    desk, _, answer = published_again()
+    desk.handle(StoreAnswered(stamping(desk), "it is down"))
+    assert "'later' is published, but" in (error := answer(OUTAGE + 1).error)
+    assert "it is down" in error
+
+
+def test_a_failing_store_does_not_stop_the_publishing_of_what_it_lacks():
+    desk, _, answer = published_again(is_stored=False)
     desk.handle(StoreAnswered(stamping(desk), "it is down"))
     assert not answer().error
 
 
-def test_a_silent_store_delays_publishing_only_for_a_while():
-    _, _, answer = published_again()
+def test_a_silent_store_delays_that_only_for_a_while():
+    _, _, answer = published_again(is_stored=False)
     assert answer(AWAITED_SECONDS - 1) is None
     assert not answer(2).error
 

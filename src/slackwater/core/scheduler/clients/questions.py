@@ -316,7 +316,11 @@ class Questions:
         engine = self._engine
         if engine.storing.is_on and (found := self._durable.datasets.get(name)):
             results = engine.with_contents(self._cluster.results(found[1].keys))
-            yield from engine.storing.await_stamp(results)
+            if error := (yield from engine.storing.await_stamp(results)):
+                raise OrderFailed(
+                    f"{name!r} is published, but an old copy of the state folder could still "
+                    f"delete its results from the store, which is failing: {error}"
+                )
 
     def _replicate(self, asker: Session, question: q.Replicate) -> Order:
         cluster, user = self._cluster, asker.principal

@@ -6,7 +6,7 @@ a slice at a tick, and puts right whatever differs from what should be.
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from itertools import chain, islice
 
 from slackwater.core.replicas.arbiter import Arbiter
@@ -98,16 +98,23 @@ class Storing:
                 self._unstored += len(keys)
                 self.rows.stamp()
 
-    def await_stamp(self, published: Iterable[Result]) -> Iterator[None]:
+    def await_stamp(self, published: Iterable[Result]) -> Generator[None, None, str]:
         """An old folder may know these results' objects, and only the stamp keeps it from deleting
-        them. A store that is failing or silent does not stop publishing."""
-        cluster, witness, stamp = self._cluster, self._witness, self._objects.store.stamp
-        if not any(each.key in self._objects.by_key for each in published):
-            return
-        deadline = cluster.now + AWAITED_SECONDS
-        while witness.told < stamp and not self.upkeep.error and cluster.now < deadline:
+        them. Returns why the store has not taken it, if one of them is there and so at risk.
+
+        A failing store is not waited for on behalf of results that have yet to be written to it.
+        """
+        cluster, witness, objects = self._cluster, self._witness, self._objects
+        known = [each for each in published if each.key in objects.by_key]
+        are_stored = any(objects.of(each) or not each.ready for each in known)
+        longest = cluster.settings.longest_outage if are_stored else AWAITED_SECONDS
+        stamp, deadline = objects.store.stamp, cluster.now + longest
+        while known and witness.told < stamp:
+            if cluster.now >= deadline or (self.upkeep.error and not are_stored):
+                return (self.upkeep.error or "it does not answer") if are_stored else ""
             witness.cycle()
             yield
+        return ""
 
     def takes_from(self, worker: Worker) -> bool:
         """Whether a worker that is leaving has more to give it."""
