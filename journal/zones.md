@@ -17,7 +17,7 @@ domain is a machine, and the simulator's runs are the same to the step.
 | A user's `replicate` leaves even such a zone | It is a promise. A zone whose emptiest worker has declined goes last, so the order still ends |
 | Orders keep a heap for each zone | The one heap was searched 128 deep for another machine. A zone that has just been replaced has all the emptiest workers |
 | Checkpoints are still priced by one machine's loss | The rate of losses is that of machines |
-| No zone has more than half of the jury | Half is enough to fence. So two zones have four seats each, not five and four |
+| No zone has more than half of the jury | Half is enough to fence. So two equal zones have four seats each. Of two unequal ones [the larger has five](bugs/losing-the-small-zone-kills-the-large-zones-tasks.md) |
 | In a broadcast, a machine has one more place, for another zone | A chain has one free place, at its tail, so receivers would cross back and forth in the order in which they asked. To splice a newcomer into its own zone's stretch would stall all behind it, as it starts from no bytes |
 | Each zone has its own directory of an exchange | With two copies of each block in three zones, a third of the bytes cross, not two thirds. Reviews cost the scheduler once for each zone |
 | The scheduler counts bytes between zones | It has each holder's sums by section already, so workers report nothing more |
@@ -35,7 +35,7 @@ for second copies, though it may really be in one of the others.
 |---|---|
 | `replicate` and `scatter` | Each copy goes to the zone that has fewest. They return with copies in two zones, unless no worker of a second zone takes one. A copy is then added there later. No policy or `rebalance` drops the only copy in a second zone |
 | The [`safeguard` policy's](../docs/reference/memory.md#policies) copies: checkpoints, blocks, and hot, costly or small held results | Go to another zone. In a zone that has over three quarters of the workers they go to any other machine, as the rest could not hold them |
-| The [quorum for leases](../docs/reference/promises.md#leases) | Has its seats from each zone in turn, and at most half in one, so a lost zone's tasks start again after `worker_timeout`. A zone that would have over three quarters of the nine seats keeps them |
+| The [quorum for leases](../docs/reference/promises.md#leases) | Has its seats from each zone in turn, and at most half in one, so a lost zone's tasks start again after `worker_timeout`. A zone that would have over three quarters of the nine seats keeps them, and the larger of just two zones has a majority |
 | A hot result of 2 MiB or more | Enters each zone once. A machine may then send it to two others at once, so that takes up to twice as long as one copy |
 | Any other copy | Comes from the worker's own zone, if that has one |
 | A shuffle | Reads each block in the reader's zone, if it has a copy there. Parts of an array, and the first of a wide shuffle's two hops, keep to neighbouring machines of one zone where they can |

@@ -88,6 +88,14 @@ def test_the_jury_can_be_fenced_without_any_one_zone_of_a_fair_size(machines, se
     assert sorted(found.values()) == seats
 
 
+@pytest.mark.parametrize(("machines", "seats"), [((2, 5), 3), ((6, 7), 5), ((1, 2), 2)])
+def test_the_larger_of_two_zones_has_a_majority_of_the_jury(machines, seats):
+    stage = stage_of(*machines)
+    jury = stage.scheduler.machine.engine.leases.juries.stored[-1]
+    in_larger = [each for each in jury.addresses if stage.cluster.addresses[each].name[0] == "b"]
+    assert (len(in_larger), len(jury.addresses)) == (seats, 2 * seats - 1)
+
+
 @pytest.mark.parametrize(("machines", "each"), [((6, 6, 6), 1), ((3, 2, 4), 3), ((40, 40), 1)])
 @pytest.mark.parametrize("size", [3 * MIB, 64 * MIB], ids=["tree", "chain"])
 def test_a_hot_result_enters_each_zone_once(machines, each, size):

@@ -202,16 +202,23 @@ def rank(worker: Worker) -> int:
 
 
 def _jurors(line: list[Worker]) -> list[Worker]:
-    """One a machine. No zone has more than half, unless that would take most of the seats away."""
+    """One a machine. No zone has more than half, unless that would take most of the seats away.
+
+    Of two zones the larger has a majority, or neither's tasks would outlast the scheduler's zone.
+    """
     first_on_each: dict[tuple[str, str], Worker] = {}
     for worker in line:
         first_on_each.setdefault((worker.zone, worker.host), worker)
     if len(first_on_each) <= 1:
         return line[:JURORS_ON_ONE_MACHINE]
-    jurors = zone_by_zone(first_on_each.values())[:MOST_JURORS]
+    machines = Counter(zone for zone, _ in first_on_each)
+    zone, most = machines.most_common(1)[0]
+    leads = len(machines) == 2 and 2 * most > len(first_on_each)
+    largest_first = sorted(first_on_each.values(), key=lambda each: leads and each.zone != zone)
+    jurors = zone_by_zone(largest_first)[:MOST_JURORS]
     zone, seats = Counter(each.zone for each in jurors).most_common(1)[0]
     others = len(jurors) - seats
-    excess = [each for each in jurors if each.zone == zone][others:]
+    excess = [each for each in jurors if each.zone == zone][others + leads :]
     return [each for each in jurors if each not in excess or 4 * others < len(jurors)]
 
 
