@@ -11,7 +11,7 @@ leader's disk. No rule can tell the two apart, and 0.4 led in both.
 A rival's answer to the roll call counts because it names its own rivals. `roll_call.forgetful`
 finds those that can't: one with an empty folder, and the last leader if it lacks a write that it
 acknowledged. The second is the same bug with a restored disk. A standby that lacks such a write may
-only be behind, so doubting it would stop ordinary restarts.
+only be behind, so it is doubted only if [etcd has been restarted](who-may-lead.md#an-etcd-that-has-kept-running).
 
 A worker that kept running was told of every standby, so it can answer for the lost folder. Workers
 are asked again for as long as none has, since one may only be paused. Until then nobody leads.

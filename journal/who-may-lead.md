@@ -13,8 +13,8 @@ that is empty, restored or given up can't say who joined it. Someone else must:
 | Witness | Why it counts |
 |---|---|
 | A worker that knew this scheduler | It has been told of every standby since. A newer worker has not |
-| The former name's mark, with a second folder | Nobody went past the mark. With three schedulers, no other is left |
-| The file `restored` | An operator has chosen this past |
+| The former name's mark, with a second folder, if etcd has kept running | Nobody went past the mark |
+| The file `restored`, under a new name | An operator has chosen this past |
 | `slackwater lead` | An operator says so |
 
 A worker that was cut off knows less than it thinks, as a later test showed. So each scheduler also
@@ -24,12 +24,26 @@ The former mark alone was tried first, as it spares a lone survivor the command.
 restored to the moment when a standby stopped looks just like a power cut then. With a second folder
 that takes [four schedulers](bugs/two-old-folders-and-an-old-etcd.md).
 
-Of 3,000 simulated stories, 1,995 end under a new name, and none of those loses a write. Two did
+Of 3,000 simulated stories, 2,991 end under a new name, and none of those loses a write. Two did
 while the simulator could lose a scheduler that had already left: the survivor then gave up the
-wrong one. Nothing waits for such a scheduler, so no operator would take a new name for it. One
-[story](bugs/unmarked-old-folder-hides-a-later-standby.md) loses a write without a new name, because
-a former leader's disk is rolled back without the file `restored`, etcd goes back too, and no worker
-is left.
+wrong one. Nothing waits for such a scheduler, so no operator would take a new name for it.
+
+## An etcd that has kept running
+
+That bug and [a folder that is rolled back unmarked](bugs/unmarked-old-folder-hides-a-later-standby.md)
+both need an etcd that has gone back.
+
+| Option | Outcome |
+|---|---|
+| Never believe the mark without a worker | Built first. It is safe, but two survivors beside a sound etcd then waited for an operator, and so would any restart with a standby behind |
+| Compare etcd's keys or revision | A backup from the right moment has the same |
+| Compare its Raft term | A restored snapshot starts its terms again, so they can meet |
+| **Compare its processes' start times** | Chosen. No restore leaves a member's process running |
+
+A folder notes each member's `process_start_time_seconds`, from its `/metrics`, as it leads or follows.
+They are read again only once there is doubt, and over half must be the same. They are only compared
+for equality, so no clock matters. A member that hides its metrics counts as restarted. A snapshot of a
+whole machine with its memory would pass.
 
 ## Skipping the roll call
 

@@ -28,7 +28,9 @@ class Disk:
     folder: Ancestry = field(default_factory=Ancestry)
     rivals: list[Peer] = field(default_factory=list)
     leader: Peer | None = None  # that it last followed
-    is_restored: bool = False  # from a backup
+    etcd_start: int = 0
+    is_old: bool = False  # it has gone back to a backup
+    is_restored: bool = False  # and its operator has said so
 
 
 @dataclass(eq=False)
@@ -57,6 +59,7 @@ class Story:
         self._told_to_workers: list[Hearsay] = []  # at each write
         self._former_mark: Head | None = None
         self._is_renamed = False
+        self._etcd_start = 0  # counts its restarts
 
     def run(self) -> None:
         with suppress(_Restored):
@@ -76,7 +79,9 @@ class Story:
                 case ["stop"] if member.is_running:
                     self._stop(member)
                 case ["back up"]:
-                    member.backup = replace(deepcopy(member.disk), is_restored=True)
+                    is_marked = member.disk.is_restored or random.random() < 0.5
+                    member.backup = replace(deepcopy(member.disk), is_old=True)
+                    member.backup.is_restored = is_marked
                 case ["lose"] if not member.is_running:
                     self._swap_disk(member, random.choice([Disk(), deepcopy(member.backup)]))
                 case ["blackout"]:
@@ -98,10 +103,12 @@ class Story:
         for member in self._members:
             if member.is_running:
                 self._stop(member)
-        self._mark = self._random.choice(self._marks[-8:])
+        if self._random.random() < 0.8:
+            self._mark = self._random.choice(self._marks[-8:])
+            self._etcd_start += 1
         if self._random.random() < 0.5:
             self._hearsay = Hearsay()
-        self.told.append(f"etcd has {self._mark.position}; workers know {self._hearsay.latest}")
+        self.told.append(f"etcd has {self._mark}; workers know {self._hearsay.latest}")
 
     def _give_one_up(self) -> None:
         self._black_out()
@@ -111,11 +118,7 @@ class Story:
         lost = self._random.choice(last)
         members.remove(lost)
         self.told.append(f"{lost.peer.address} is lost")
-        if any(each.disk.is_restored for each in members):
-            return
-        if len(members) > 2 and not self._hearsay.latest:
-            self._mark = self._marks[-1]  # see journal/bugs/two-old-folders-and-an-old-etcd.md
-        elif self._random.random() < 0.3:  # the only worker was cut off, and etcd is intact
+        if self._random.random() < 0.3:  # the only worker was cut off, and etcd is intact
             self._hearsay, self._mark = self._random.choice(self._told_to_workers), self._marks[-1]
         self._marks = [m for m in self._marks if any(e.disk.folder.has(m) for e in members)]
         self._former_mark, self._mark, self._is_renamed = self._mark, None, True
@@ -131,8 +134,8 @@ class Story:
         for member in self._random.sample(running, len(running)):
             if self._leader is None and self._may_lead(member, running):
                 if self._marks and not member.disk.folder.has(self._marks[-1]):
-                    if member.disk.is_restored:
-                        raise _Restored  # it and etcd are from one past, and neither says so
+                    if self._is_restore(member, running):
+                        raise _Restored
                     story = ", ".join(self.told[-14:])
                     raise Violation(f"rule 7: {member.peer.address} leads from the past: {story}")
                 self._leader, chance = member, self._random.getrandbits(63)
@@ -143,6 +146,14 @@ class Story:
         elif len(running) == len(self._members):
             raise Violation(f"hang: all have started, and none leads: {', '.join(self.told[-14:])}")
 
+    def _is_restore(self, leader: Member, running: list[Member]) -> bool:
+        """An operator has chosen this past, or nothing tells it from a power cut back then: an
+        unmarked backup has all that the leader has, and so may etcd, with no worker left."""
+        if leader.disk.is_restored:
+            return self._is_renamed
+        old = [each.disk for each in running if each.disk.is_old and not each.disk.is_restored]
+        return any(each.folder.has(leader.disk.folder.acknowledged) for each in old)
+
     def _may_lead(self, member: Member, running: list[Member]) -> bool:
         disk, mark = member.disk, self._mark
         if next_step(disk.folder, False, True, Seen("", mark), 60.0) is not Step.CAMPAIGN:
@@ -151,8 +162,8 @@ class Story:
             return True
         calls = list(range(len(running)))
         answers = [
-            roll_call.Answer(each.peer, each.disk.folder, each.disk.rivals, call, calls)
-            for call, each in enumerate(running)
+            roll_call.Answer(peer, its.folder, its.rivals, call, calls, is_restored=its.is_restored)
+            for call, (peer, its) in enumerate((each.peer, each.disk) for each in running)
         ]
         own = answers.pop(running.index(member))
         standing = roll_call.Standing("first", disk.rivals, member.peer.address, disk.leader)
@@ -161,6 +172,7 @@ class Story:
         snapshot = election.Snapshot(
             own, standing, answers, mark, self._is_renamed, self._former_mark, enrolled, hearsay
         )
+        snapshot = replace(snapshot, etcd_has_run=disk.etcd_start == self._etcd_start)
         verdict = election.decide(snapshot)
         if len(running) == len(self._members):  # then an operator says so
             verdict = election.decide(replace(snapshot, excused=verdict.doubted))
@@ -179,7 +191,8 @@ class Story:
         for member in running:
             rivals = [each.peer for each in running if each is not member]
             if member is leader:
-                member.disk = Disk(folder, rivals)
+                member.disk = Disk(folder, rivals, None, self._etcd_start)
             else:
-                member.disk, member.has_watched = Disk(deepcopy(folder), rivals, leader.peer), True
+                member.disk = Disk(deepcopy(folder), rivals, leader.peer, self._etcd_start)
+                member.has_watched = True
         self.told.append(f"write {folder.head.position}")

@@ -1,6 +1,7 @@
 """Who may lead, from one snapshot. Silence is doubt, and doubt waits for an operator."""
 
 from dataclasses import replace
+from functools import partial
 
 import pytest
 from msgspec import structs
@@ -55,21 +56,40 @@ def test_a_worker_that_was_cut_off_hides_nobody_whom_etcd_knows():
     assert not decide(replace(now, former_mark=NEW, former_members=["a:1", "b:1"])).obstacle
 
 
-def test_the_former_mark_is_a_witness_if_another_folder_agrees():
-    assert not decide(renamed(answer(C, OLD), head=NEW, former_mark=NEW, hearsay=[])).obstacle
-    assert decide(renamed(answer(C, OLD), former_mark=NEW, hearsay=[])).doubted
-    assert decide(renamed(answer(C, OLD), head=NEW, former_mark=OLD, hearsay=[])).doubted
+def test_the_former_mark_is_a_witness_if_etcd_has_kept_running_and_another_folder_agrees():
+    beside_c = partial(renamed, answer(C, OLD), hearsay=[], etcd_has_run=True)
+    assert not decide(beside_c(head=NEW, former_mark=NEW)).obstacle
+    assert decide(beside_c(former_mark=NEW)).doubted
+    assert decide(beside_c(head=NEW, former_mark=OLD)).doubted
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/two-old-folders-and-an-old-etcd.md")
-def test_two_old_folders_do_not_believe_an_etcd_that_is_as_old():
-    assert decide(renamed(answer(C, OLD), former_mark=OLD, hearsay=[])).obstacle
+@pytest.mark.parametrize("head", [OLD, NEW])
+@pytest.mark.parametrize("former_mark", [OLD, NEW])
+def test_two_old_folders_do_not_believe_an_etcd_that_is_as_old(head, former_mark):
+    now = renamed(answer(C, OLD), head=head, former_mark=former_mark, hearsay=[])
+    assert A in (doubted := decide(now).doubted)
+    assert not decide(replace(now, excused=doubted)).obstacle
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/unmarked-old-folder-hides-a-later-standby.md")
 def test_an_unmarked_old_folder_answers_for_nobody():
     standing, rolled_back = Standing("first", [A], B.address), answer(A, OLD)
-    assert decide(Snapshot(answer(B, NEW), standing, [rolled_back], NEW, hearsay=[])).obstacle
+    now = Snapshot(answer(B, NEW), standing, [rolled_back], NEW, hearsay=[])
+    assert decide(now).doubted == {A}
+    assert not decide(replace(now, hearsay=[Hearsay(["b:1", "a:1"])])).obstacle
+    assert not decide(replace(now, answers=[answer(A, NEW)])).obstacle
+    assert not decide(replace(now, etcd_has_run=True)).obstacle
+
+
+def test_a_restored_backup_does_not_answer_for_itself_under_its_former_name():
+    own, standing = answer(B, OLD, is_restored=True), Standing("first", [A], B.address)
+    assert decide(Snapshot(own, standing, [answer(A, OLD)], OLD, hearsay=[])).doubted == {B}
+
+
+def test_a_restored_backup_waits_for_a_scheduler_that_etcd_knows_to_have_joined():
+    now = renamed(hearsay=[], former_mark=NEW, former_members=["a:1", "b:1", "c:1"])
+    now = replace(now, own=structs.replace(now.own, is_restored=True))
+    assert "c:1 has been one of them" in decide(now).obstacle
+    assert not decide(replace(now, answers=[answer(C, Head())])).obstacle
 
 
 def test_a_restored_backup_leads_under_a_new_name_but_answers_for_nobody():

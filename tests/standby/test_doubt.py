@@ -97,3 +97,15 @@ def test_a_standby_is_ready_only_while_its_disk_has_the_mark(tmp_path):
         for marked, is_ready in (40, True), (41, False):
             standby._candidacy.saw(Seen("a:1", Head(5, marked, 7)))
             assert standby.has_caught_up == is_ready
+
+
+def test_etcd_is_seen_to_have_kept_running_until_it_is_started_again(fleet):
+    with contextlib.closing(Etcd(Schedulers(fleet).etcd, "default")) as etcd:
+        starts = eventually(etcd.starts)
+        eventually(lambda: etcd.has_run_since(starts))
+        assert not etcd.has_run_since({})
+        fleet.kill("etcd")
+        assert not etcd.has_run_since(starts)
+        run(fleet, "etcd", *fleet.processes["etcd"].args)
+        eventually(etcd.starts)
+        assert not etcd.has_run_since(starts)

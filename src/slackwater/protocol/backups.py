@@ -9,6 +9,7 @@ from slackwater.protocol.base import Message, Ping, Rejected
 from slackwater.protocol.standby import Rows
 from slackwater.protocol.transfers import Put
 
+RESTORED_FILE = "restored"  # in the state folder: see docs/guides/backups.md
 SMALL_FILES = ("token", "dashboard.pem", "dashboard-port")
 
 

@@ -32,6 +32,7 @@ class Snapshot:
     excused: frozenset[Peer] = frozenset()  # by an operator
     most_given_up: int = 1
     former_schedulers: int = 0
+    etcd_has_run: bool = False  # since this folder was last written, so it has not been restored
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,6 +54,7 @@ def decide(now: Snapshot) -> Verdict:
     absent = roll_call.absent(own, now.answers)
     # Any scheduler may have joined one of these, and gone on from there.
     blanks = roll_call.forgetful(own, now.answers, now.standing.leader) + absent * gives_up
+    blanks += [] if now.etcd_has_run else roll_call.behind(own, now.answers)
     has_witness = any(not _addresses(now).isdisjoint(h.latest + h.earlier) for h in told)
     wants_workers = bool(blanks or (own.rivals and gives_up)) and not has_witness
 
@@ -78,8 +80,9 @@ def decide(now: Snapshot) -> Verdict:
             f"{len(absent)}"
         )
     doubts = _founding_doubts(now)
-    if blanks and not (gives_up and (own.is_restored or _etcd_vouches(now))):
-        doubts |= _unseen_heirs(now, own) if has_witness else _silence(blanks, absent)
+    if blanks and not (gives_up and _etcd_vouches(now)):
+        is_chosen = gives_up and own.is_restored  # an operator has gone back to this past
+        doubts |= _unseen_heirs(now, own) if has_witness or is_chosen else _silence(blanks, absent)
     if doubted := frozenset(doubts) - now.excused:
         obstacle = (
             f"no scheduler leads: {'; '.join(sorted({doubts[each] for each in doubted}))}. Start "
@@ -126,12 +129,13 @@ def _founding_doubts(now: Snapshot) -> dict[Peer, str]:
 
 
 def _etcd_vouches(now: Snapshot) -> bool:
-    """The former name's mark says that no one went further than this folder. But etcd may have
-    gone back, so that is believed only once another folder has answered, and agrees."""
+    """The former name's mark says that no one went further than this folder. That is believed only
+    of an etcd that has kept running, and once another folder has answered, and agrees."""
     mark, own = now.former_mark, now.own
-    if mark is None or not own.folder.has(mark) or roll_call.count_folders(own, now.answers) < 2:
+    if mark is None or not (now.etcd_has_run and own.folder.has(mark)):
         return False
-    return all(each.folder.acknowledged <= mark for each in (own, *now.answers))
+    agree = all(each.folder.acknowledged <= mark for each in (own, *now.answers))
+    return agree and roll_call.count_folders(own, now.answers) > 1
 
 
 def _unseen_heirs(now: Snapshot, own: Answer) -> dict[Peer, str]:
@@ -150,7 +154,7 @@ def _unseen_heirs(now: Snapshot, own: Answer) -> dict[Peer, str]:
 def _silence(blanks: list[Peer], absent: list[Peer]) -> dict[Peer, str]:
     return {
         each: f"the folder of {named([each])} "
-        + ("is given up" if each in absent else "is empty or has gone back")
+        + ("is given up" if each in absent else "is empty or has gone back, or else is behind")
         + ", and no worker has kept running to say whether a scheduler that joined it has later "
         "work"
         for each in blanks

@@ -28,6 +28,7 @@ class Standing(Struct, array_like=True):
     rivals: list[Peer] = []
     address: str = ""  # its own then, by which workers may still know it
     leader: Peer | None = None  # whom it followed then
+    etcd_starts: dict[str, str] = {}  # when each member's process had started by then
 
 
 class Answer(Struct, array_like=True):
@@ -57,10 +58,10 @@ def absent(own: Answer, answers: list[Answer]) -> list[Peer]:
 
 
 def forgetful(own: Answer, answers: list[Answer], leader: Peer | None) -> list[Peer]:
-    """The rivals whose folders are empty or have gone back. Any scheduler may have joined one of
+    """Those whose folders are empty or have gone back. Any scheduler may have joined one of
     them and gone on from there, and only a worker that kept running or an operator can say.
 
-    A standby may just be behind, but the `leader` of this folder had all that it acknowledged.
+    A standby may just be `behind`, but the `leader` of this folder had all that it acknowledged.
     """
     found = (
         each.peer
@@ -70,7 +71,14 @@ def forgetful(own: Answer, answers: list[Answer], leader: Peer | None) -> list[P
         or not each.folder.head.epoch
         or (leader and each.peer.is_same(leader) and not each.folder.has(own.folder.acknowledged))
     )
-    return list(dict.fromkeys(found))
+    is_backup = own.is_restored and bool(own.folder.head.cluster)
+    return list(dict.fromkeys([*found, *[own.peer] * is_backup]))
+
+
+def behind(own: Answer, answers: list[Answer]) -> list[Peer]:
+    """The rivals that were still catching up, or else have led since and been rolled back."""
+    present = (each for _, found in _rivals(own, answers) for each in found)
+    return [each.peer for each in present if not each.folder.has(own.folder.acknowledged)]
 
 
 def _rivals(own: Answer, answers: list[Answer]) -> Iterator[tuple[Peer, list[Answer]]]:

@@ -27,13 +27,14 @@ from slackwater.core.scheduler.leadership.succession import (
 )
 from slackwater.core.state.stored import Head
 from slackwater.net.links import Purpose, connect
+from slackwater.protocol.backups import RESTORED_FILE
 from slackwater.protocol.standby import Hearsay, Peer
 from slackwater.protocol.tokens import Token
 from slackwater.runtime import StartError
 from slackwater.runtime.scheduler.failover.etcd import Etcd
 from slackwater.runtime.scheduler.failover.standing import is_new_name, this_peer
 from slackwater.runtime.scheduler.failover.tethers import BLIND_SECONDS, Tethers
-from slackwater.runtime.scheduler.state.journal import JOURNAL_FILE, RESTORED_FILE
+from slackwater.runtime.scheduler.state.journal import JOURNAL_FILE
 
 FORMER_BEATS = 2 * LEASE_SECONDS / BEAT_SECONDS  # then the former name is alive, and this is a copy
 WORKERS_ASKED, ASKING_SECONDS = 32, 3.0
@@ -131,6 +132,9 @@ class Candidacy:
         if self._is_renamed and self.seen.mark is None:
             former = standing.cluster_name
             former_mark, former_members = await asyncio.to_thread(etcd.record_of, former)
+        # After the marks were read. A silent member takes a second, so only once there is doubt.
+        has_run = self._hearsay is not None and bool(standing.etcd_starts)
+        has_run = has_run and await asyncio.to_thread(etcd.has_run_since, standing.etcd_starts)
         answers = await asyncio.to_thread(etcd.answers)
         own = roll_call.answer(self._peer, folder, standing.rivals, self._call, answers)
         is_restored = Path(settings.state_dir, RESTORED_FILE).expanduser().exists()
@@ -147,6 +151,7 @@ class Candidacy:
                 self._excused,
                 settings.give_up,
                 settings.former_schedulers,
+                has_run,
             )
         )
         if verdict.wants_workers and (self._asking is None or self._asking.done()):

@@ -6,6 +6,7 @@ import contextlib
 import copy
 import http.client
 import json
+import re
 import secrets
 from base64 import b64decode, b64encode
 from collections import deque
@@ -27,6 +28,7 @@ _NO_MARK = "-"  # sorts before any mark
 _NO_SPACE = (
     "it is out of space (NOSPACE); compact and defragment it, and then run `etcdctl alarm disarm`"
 )
+_STARTED = re.compile(r"^process_start_time_seconds (\S+)$", re.MULTILINE)
 Member = tuple[str, int, bool]  # its host and port, and whether it speaks TLS
 _Member = http.client.HTTPConnection
 
@@ -156,6 +158,23 @@ class Etcd:
         asked = (each for each in self._members if _address(each) in members)
         found = (kv for e in asked for kv in self._request(e, "kv/range", own).get("kvs", []))
         return any((_mark_in(each) or Head()) > mark for each in found)
+
+    def starts(self) -> dict[str, str]:
+        """When the process of each member that answers was started, by its own account."""
+        found = {}
+        for member in self._listed:
+            with (
+                contextlib.closing(member),
+                contextlib.suppress(OSError, http.client.HTTPException),
+            ):
+                member.request("GET", "/metrics")
+                if started := _STARTED.search(member.getresponse().read().decode(errors="replace")):
+                    found[_name(member)] = started[1]
+        return found
+
+    def has_run_since(self, starts: dict[str, str]) -> bool:
+        """Whether most members are still those processes. A restore would have ended them."""
+        return 2 * len(self.starts().items() & starts.items()) > len(self._listed)
 
     def look(self) -> Seen:
         return self._look(self._leader, self._mark)

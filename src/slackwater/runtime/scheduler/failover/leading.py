@@ -12,6 +12,7 @@ from functools import partial
 from typing import Any
 
 from msgspec.msgpack import Decoder
+from msgspec.structs import replace
 
 from slackwater.core.scheduler.leadership.roll_call import Heirs, Standing
 from slackwater.core.scheduler.leadership.succession import BEAT_SECONDS, Term
@@ -72,7 +73,7 @@ class Leading:
         self._etcd = etcd.copy().copy
         self._journal = journal
         self._term = term
-        self._cluster_name, self._heirs = standing.cluster_name, Heirs(standing.rivals)
+        self._standing, self._heirs = standing, Heirs(standing.rivals)
         self._last_write, self.spare = 0, spare
         self._lease, self._began, self._revision = lease, began, began
         self._resuming = threading.Lock()
@@ -207,7 +208,7 @@ class Leading:
     def _note_heirs(self) -> None:
         """In this folder, and in the standbys', since this one's disk may be lost."""
         if (peers := self._heirs.next_note()) is not None:
-            standing = Standing(self._cluster_name, peers, self.address)
+            standing = replace(self._standing, rivals=peers, address=self.address)
             self._journal.write(noting(standing), self._heirs_noted)
             for shipping in self._standbys.values():
                 shipping.tell_rivals()

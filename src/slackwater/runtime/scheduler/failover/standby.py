@@ -38,6 +38,7 @@ from slackwater.net.channel import Channel
 from slackwater.net.handshake import is_local
 from slackwater.net.links import Purpose, WrongToken, WrongVersion, connect
 from slackwater.observe.acceptor import plan_port
+from slackwater.protocol.backups import RESTORED_FILE
 from slackwater.protocol.standby import (
     Commit,
     Delete,
@@ -69,7 +70,7 @@ from slackwater.runtime.scheduler.failover.shipping import (
 from slackwater.runtime.scheduler.failover.standing import noting, standing_of, this_peer
 from slackwater.runtime.scheduler.failover.tethers import Tethers
 from slackwater.runtime.scheduler.failover.vacancy import Vacancy
-from slackwater.runtime.scheduler.state.journal import RESTORED_FILE, Journal
+from slackwater.runtime.scheduler.state.journal import Journal
 from slackwater.runtime.scheduler.state.literals import MISMATCH
 from slackwater.runtime.scheduler.state.mending import keep_checking
 from slackwater.runtime.scheduler.state.spare_rows import SpareRows
@@ -127,6 +128,7 @@ class Standby:
         self._literal_moved = inf  # when the one that is arriving last did
         self._unapplied: deque[list[Row]] = deque()  # stored, and not yet in the machine
         self._spare = SpareRows()  # of those that are in the machine
+        self._etcd_starts: dict[str, str] = {}
         self._said = ""
         self._to_leader: Channel | None = None
         self._obstructed_beats = 0
@@ -152,6 +154,7 @@ class Standby:
                 try:
                     if time.monotonic() - candidacy.looked_at > UNRENEWED_SECONDS:
                         await asyncio.to_thread(etcd.survey)
+                        self._etcd_starts = await asyncio.to_thread(etcd.starts)
                     candidacy.saw(seen := await asyncio.to_thread(etcd.look))
                     vacant_since = inf if seen.leader else min(vacant_since, time.monotonic())
                     if not seen.leader and following and self._leader_may_resume(vacant_since):
@@ -248,7 +251,8 @@ class Standby:
         cluster = (seen.mark or self._folder.head).cluster or secrets.randbits(63) or 1
         term = Term(self._folder, secrets.randbits(63), cluster, asked_at)
         log.log(logging.WARNING if seen.mark else logging.INFO, "this scheduler now leads")
-        standing = Standing(self._settings.cluster_name, self._candidacy.standing.rivals)
+        name, rivals = self._settings.cluster_name, self._candidacy.standing.rivals
+        standing = Standing(name, rivals, etcd_starts=self._etcd_starts)
         journal, spare = self._journal, self._spare
         if not self._candidacy.standing.cluster_name:  # or its first write would pass for 0.3's
             journal.write(noting(standing), lambda: None)
@@ -359,8 +363,8 @@ class Standby:
 
     def _note_rivals(self, rivals: list[Peer]) -> list[Row]:
         """The leader is the first."""
-        name = self._settings.cluster_name
-        self._candidacy.standing = Standing(name, rivals, self._address, next(iter(rivals), None))
+        name, leader = self._settings.cluster_name, next(iter(rivals), None)
+        self._candidacy.standing = Standing(name, rivals, self._address, leader, self._etcd_starts)
         return noting(self._candidacy.standing)
 
     def _progress(self) -> None:
