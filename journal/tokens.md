@@ -85,3 +85,20 @@ clients, and stops their work, including fire-and-forget tasks, plugins, and unf
 only they have put in variables or queues. Their published datasets
 stay, and can still be recomputed, but a task that was submitted with one of those plugins fails.
 A lock stays held until its holder releases it or closes.
+
+## After a restore
+
+A backup has the token of its day, so only something outside it can show that token to have ended.
+
+| Option | Outcome |
+|---|---|
+| Workers keep the present token, sealed with the folder's key | Built and undone. A backup has that key, so its holder could get an operator's token by answering at the scheduler's address |
+| Refuse the backup's token after every restore | It locks out the workers of clusters whose token never changed |
+| Exit if nothing vouches for a token that the scheduler made | Built first. It stopped a `LocalCluster` from opening a backup. Such a scheduler now makes a new token |
+| Open once a worker has joined with that token | The holder of a leaked token can start such a worker |
+| A note in the home folder | Homes are shared with workers' machines, whose tasks would read it |
+| **A note beside the published tokens, in `/tmp/slackwater-UID`** | Chosen. Only the scheduler's account on its machine reads it, as for the state folder, and confined code can't. It needs no worker, and no file `restored`. A reboot may clear it, and a standby's machine has none |
+| **Try the token on the backup's workers, before listening** | Chosen, for those cases. Nothing secret moves, and a stranger can't choose the addresses. One refusal counts for as much as one acceptance, since a worker that was cut off still has the former token |
+
+A dead worker's port may now be another cluster's. That reads as a refusal, and if they are half of
+the answers, the operator must give a new token.

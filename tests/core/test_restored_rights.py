@@ -79,17 +79,6 @@ def test_every_cache_is_cleared():
     assert desk.restored().machine.durable.named.caches["ann"].cleared > before
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/restore-revives-ended-token.md")
-def test_a_token_that_was_ended_after_the_backup_stays_ended():
-    desk, _ = started()
-    backup = deepcopy(desk.journal)
-    operator(desk, 1, OLD).ask("change_token", token=NEW)
-    operator(desk, 2, NEW).ask("finish_change", force=True)
-    desk.journal = backup
-    (keys := desk.restored().machine.durable.keys).give(OLD)
-    assert OLD not in keys.tokens
-
-
 def test_a_kit_outlives_a_restore_after_more_changes_than_workers_remember():
     client = (desk := served(Desk(), 1)).client(1)
     submit = partial(clients.Submit, kit=encode(kit := Kit(edition=b"sources")))

@@ -13,6 +13,7 @@ import time
 from collections.abc import Callable, Generator, Mapping
 from dataclasses import replace
 from functools import partial
+from pathlib import Path
 from typing import Any, Self
 
 from slackwater.client import defaults
@@ -34,6 +35,7 @@ from slackwater.net.addresses import contact_of, parse_address
 from slackwater.net.interfaces import reachable_name
 from slackwater.net.tokens import TOKEN_VARIABLE, new_token, token_path
 from slackwater.observe.access import dashboard_link
+from slackwater.protocol.backups import RESTORED_FILE
 from slackwater.protocol.plugins import plugin_name
 from slackwater.protocol.tokens import is_operators, workers_token
 from slackwater.runtime import StartError
@@ -285,9 +287,11 @@ class LocalCluster:
         self.scheduler_address = f"tcp://{contact_of(settings.contact_address, host, port)}"
         noted_options[self.scheduler_address] = self._options
         arguments = [SCHEDULER, *as_flags(settings)]
+        # A scheduler may replace a backup's token, or recover for longer than a `death_timeout`.
+        is_backup = Path(settings.state_dir, RESTORED_FILE).exists()
+        must_wait = is_backup or self.worker_settings.death_timeout
         child = self._supervisor.start(SCHEDULER, arguments, self._environment, restart=False)
-        # A scheduler with much to recover could outlast a `death_timeout`.
-        early = self._grow(0 if self.worker_settings.death_timeout else count)
+        early = self._grow(0 if must_wait else count)
         self._wait_until(
             lambda: bool(Outcome.read(child.outcome_file).port),
             "the scheduler",

@@ -29,10 +29,14 @@ def given_token() -> str:
     return os.environ.get(TOKEN_VARIABLE, hidden).strip()
 
 
-def token_path(port: int) -> Path:
+def token_folder() -> Path:
     # Ports belong to a machine, so not under a home folder, which machines may share. And not
     # under TMPDIR or XDG_RUNTIME_DIR, which differ between one user's shells, jobs and services.
-    return Path(f"/tmp/slackwater-{os.geteuid()}", f"{port}.token")
+    return Path(f"/tmp/slackwater-{os.geteuid()}")
+
+
+def token_path(port: int) -> Path:
+    return token_folder() / f"{port}.token"
 
 
 def find_token(port: int) -> str | None:
@@ -41,7 +45,10 @@ def find_token(port: int) -> str | None:
         return token
     if not IS_LINUX:  # so no scheduler is here
         return None
-    path = token_path(port)
+    return read_secret(token_path(port))
+
+
+def read_secret(path: Path) -> str | None:
     try:
         _check_private(path.parent)
         return path.read_text().strip() or None
@@ -49,13 +56,16 @@ def find_token(port: int) -> str | None:
         return None
 
 
+def write_secret(path: Path, text: str) -> None:
+    path.parent.mkdir(mode=0o700, exist_ok=True)
+    _check_private(path.parent)
+    write_privately(path, text)
+
+
 @contextlib.contextmanager
 def published_token(port: int, token: str) -> Iterator[None]:
     """Lets this user's other processes on this machine find the token."""
-    path = token_path(port)
-    path.parent.mkdir(mode=0o700, exist_ok=True)
-    _check_private(path.parent)
-    write_privately(path, token)
+    write_secret(path := token_path(port), token)
     try:
         yield
     finally:

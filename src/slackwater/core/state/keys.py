@@ -22,7 +22,7 @@ from slackwater.protocol.tokens import (
 REMEMBERED_TOKENS = 16  # that were given at earlier starts
 
 
-def _digest(token: str) -> str:
+def digest_of(token: str) -> str:
     return derived(token, b"ended")
 
 
@@ -44,7 +44,7 @@ class Keys(Keyring):
 
     def apply(self, stored: StoredKeys) -> None:
         self.stored, given = stored, self._given
-        is_known = given in stored.tokens or _digest(given) in stored.ended
+        is_known = given in stored.tokens or digest_of(given) in stored.ended
         self.tokens = stored.tokens if is_known or not given else [given]
         self.workers.tokens = list(map(workers_token, self.tokens))
 
@@ -70,12 +70,12 @@ class Keys(Keyring):
 
     def digests(self) -> list[str]:
         """Of the tokens that have worked with this folder, and have not been ended."""
-        found = {*self.stored.given, *map(_digest, self.stored.tokens)}
+        found = {*self.stored.given, *map(digest_of, self.stored.tokens)}
         return sorted(found.difference(self.stored.ended))
 
     def with_given(self) -> StoredKeys:
         """A token that a restored backup never had is later than those that it had, so they end."""
-        stored, digest = self.stored, _digest(self._given)
+        stored, digest = self.stored, digest_of(self._given)
         if self.tokens == stored.tokens or digest in stored.doubted:
             return stored
         if stored.doubted and self._is_chosen:
@@ -97,5 +97,5 @@ class Keys(Keyring):
         for token in made:
             ticket = ticket_of(token)
             outliving[ticket] = sorted({token, *outliving.get(ticket, before.get(ticket, ()))})
-        ended = [*self.stored.ended, *map(_digest, former)]
+        ended = [*self.stored.ended, *map(digest_of, former)]
         return replace(self.stored, tokens=[newest], ended=ended, outliving=outliving)

@@ -11,7 +11,7 @@ from pathlib import Path
 from msgspec.msgpack import Decoder
 
 from slackwater.net.channel import Channel
-from slackwater.protocol.backups import SMALL_FILES, ToBackup, Whole
+from slackwater.protocol.backups import RESTORED_FILE, SMALL_FILES, ToBackup, Whole
 from slackwater.protocol.base import Rejected
 from slackwater.protocol.standby import Rows
 from slackwater.runtime import StartError
@@ -23,7 +23,6 @@ from slackwater.runtime.scheduler.failover.shipping import (
 )
 from slackwater.runtime.scheduler.state.journal import (
     OWN_SHELF,
-    RESTORED_FILE,
     RETRY_SECONDS,
     Journal,
 )

@@ -29,9 +29,10 @@ from slackwater.net.certificate import make_certificate
 from slackwater.net.channel import Channel
 from slackwater.net.interfaces import direct_host, reachable_name
 from slackwater.net.links import Purpose
-from slackwater.net.tokens import given_token, new_token
+from slackwater.net.tokens import new_token
 from slackwater.observe.server import serve_dashboard
 from slackwater.protocol import clients, workers
+from slackwater.protocol.backups import RESTORED_FILE
 from slackwater.protocol.base import Message, Output, Ping, Rejected
 from slackwater.protocol.plugins import LastWords
 from slackwater.protocol.tasks import Lease
@@ -42,6 +43,7 @@ from slackwater.runtime.liveness import watch_for_ended
 from slackwater.runtime.scheduler import bulk
 from slackwater.runtime.scheduler.crashes import noting_crashes
 from slackwater.runtime.scheduler.dismissing import dismiss_missing
+from slackwater.runtime.scheduler.ended_tokens import give_token, note_ended
 from slackwater.runtime.scheduler.failover.leading import Deposed, Leading
 from slackwater.runtime.scheduler.job_log import log_jobs
 from slackwater.runtime.scheduler.link_process import HELLO_SECONDS, MOST_CONNECTIONS
@@ -49,7 +51,7 @@ from slackwater.runtime.scheduler.mail import encode, frames_of
 from slackwater.runtime.scheduler.polling import Polling
 from slackwater.runtime.scheduler.relay import Relay
 from slackwater.runtime.scheduler.sidecars import Sidecars
-from slackwater.runtime.scheduler.state.journal import RESTORED_FILE, Journal
+from slackwater.runtime.scheduler.state.journal import Journal
 from slackwater.runtime.scheduler.state.recent import Recent
 from slackwater.runtime.scheduler.store_keeper import adopt
 from slackwater.runtime.scheduler.switchboard import PING_SECONDS
@@ -96,8 +98,7 @@ class Scheduler:
     ) -> None:
         self._leading = leading
         self._settings = settings
-        self._keys = keys = machine.durable.keys
-        keys.give(token, is_chosen=bool(given_token()))
+        self._keys, self._token = machine.durable.keys, token
         self._journal = journal
         self._machine = machine
         self._stopped = stopped
@@ -132,7 +133,10 @@ class Scheduler:
     ) -> None:
         settings, host, certificate = self._settings, self._settings.host, make_certificate()
         await adopt(settings.store, self._machine.cluster.objects)
-        keys = self._keys
+        keys, marker = self._keys, Path(settings.state_dir, RESTORED_FILE)
+        known = self._machine.engine.failures.absences.stored.values()
+        is_restored = marker.exists()
+        await give_token(keys, self._token, is_restored, [each.address for each in known])
         async with contextlib.AsyncExitStack() as stack:
             try:
                 pages = await serve_dashboard(
@@ -144,7 +148,6 @@ class Scheduler:
             except OSError as error:
                 raise cannot_listen(host, settings.dashboard_port, error) from None
             stack.push_async_callback(pages.close)
-            marker = Path(settings.state_dir, RESTORED_FILE)
             self._handle(
                 events.Lead(
                     time.time_ns(),
@@ -155,7 +158,7 @@ class Scheduler:
                     bool(self._leading),
                     stack.enter_context(noting_crashes(settings.state_dir)),
                     porter_bytes,
-                    is_restored := marker.exists(),
+                    is_restored,
                     new_token(),
                 )
             )
@@ -184,8 +187,12 @@ class Scheduler:
                 self._workers.setup = Setup(tokens, certificate, listener.port, self._name, 0)
                 publish(listener.port, keys.tokens[0])
 
+            def tokens_changed() -> None:
+                note_ended(keys)
+                use_tokens()
+
             use_tokens()
-            self._machine.questions.access.published = use_tokens
+            self._machine.questions.access.published = tokens_changed
             listener.divert = self._workers.divert
             self._errands.start(
                 watch_for_ended(

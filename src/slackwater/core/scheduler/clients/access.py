@@ -24,8 +24,8 @@ RESTORED = (
     "has been changed since, start the scheduler again with the present one in SLACKWATER_TOKEN"
 )
 SUPERSEDED = (
-    "the token in SLACKWATER_TOKEN has taken the place of the restored backup's, which has ended. "
-    "If that is a mistake, restore the backup again"
+    "a later token has taken the place of the restored backup's, which has ended. If "
+    "SLACKWATER_TOKEN was set to it by mistake, restore the backup again"
 )
 
 

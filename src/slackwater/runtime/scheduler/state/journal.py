@@ -48,7 +48,6 @@ _Repair = tuple[int, bytes, int]  # a checksum and blob, for the row at a positi
 
 FORMAT_VERSION = 8
 JOURNAL_FILE = "journal.sqlite"
-RESTORED_FILE = "restored"  # in the state folder: see docs/guides/backups.md
 RETRY_SECONDS = 0.5
 _PAGE_BYTES = 4 * KIB
 _OLDEST_SQLITE = (3, 8, 8)  # which lifted the limit of 500 rows in VALUES
