@@ -1,10 +1,10 @@
-# The first `user add` ends Optuna storages that were given an object
+# The first `user add` ends Optuna storages that are in memory
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the operator's tools
 - **Showed as:** The study's next task failed with `DataLost`.
 - **Cause:** Once there are users, shared calls go to a new process, which Landlock confines.
-- **Fix:** None yet. Keeping the old process for an operator's tasks would hand the cluster's token
-  to anyone with the workers' one, and Landlock can't confine threads that are already running.
-- **Test:** `tests/core/test_left_open.py`
+- **Fix:** An `InMemoryStorage` needs no files, so it is in the confined process from the start.
+  [Other objects](first-user-ends-a-study-in-files.md) are not.
+- **Test:** `tests/libraries/test_optuna_calls.py::test_a_study_outlasts_the_first_user`

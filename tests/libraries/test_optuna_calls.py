@@ -1,13 +1,14 @@
 """Optuna's storage, when a call is refused or cut short."""
 
 import contextlib
+import pickle
 import sqlite3
 import threading
 from functools import partial
 
 import pytest
 
-from slackwater import ClusterError
+from slackwater import ClusterError, DataLost
 from slackwater.bridge import optuna as bridge
 
 # `load_if_exists` tries to make the study, and Optuna's storage refuses that call.
@@ -115,3 +116,22 @@ def test_a_call_that_may_have_been_made_is_repeated_only_if_that_is_safe():
         again("delete_study", study_id=number)
     storage.delete_study(number)
     assert again("delete_study", study_id=number) is None
+
+
+ANOTHER_OBJECT = pytest.mark.xfail(
+    strict=True, raises=DataLost, reason="journal/bugs/first-user-ends-a-study-in-files.md"
+)
+
+
+@pytest.mark.parametrize("is_in_memory", [True, pytest.param(False, marks=ANOTHER_OBJECT)])
+def test_a_study_outlasts_the_first_user(fleet, is_in_memory):
+    fleet.start(workers=0)
+    in_file = partial(optuna.storages.RDBStorage, f"sqlite:///{fleet.folder}/studies.db")
+    given = optuna.storages.InMemoryStorage() if is_in_memory else in_file()
+    with fleet.client(set_as_default=True):
+        storage = storages.DaskStorage(given)
+        optuna.create_study(storage=storage, study_name="study").ask()
+        pickled = pickle.dumps(storage)
+    assert fleet.command("user", "add", "ann", "--timeout=60").returncode == 0
+    with fleet.client(set_as_default=True):
+        assert len(optuna.load_study(study_name="study", storage=pickle.loads(pickled)).trials) == 1

@@ -16,7 +16,7 @@ from typing import Any
 
 import slackwater
 
-_IN_LOG, _AN_OBJECT = "in this log", "an object"  # or else a URL
+_IN_LOG, _IN_MEMORY, _AN_OBJECT = "in this log", "in memory", "an object"  # or else a URL
 
 
 def _new_scheduler() -> Any:
@@ -67,7 +67,7 @@ class _StorageClient:
         self._given = self._given or self._open()
         if self._given == _IN_LOG:
             return function(self._local, options)
-        url = None if is_new or self._given == _AN_OBJECT else self._given
+        url = None if is_new or self._given in (_IN_MEMORY, _AN_OBJECT) else self._given
         return self._call_beside_scheduler(function, url, options)
 
     def _call_beside_scheduler(
@@ -75,7 +75,8 @@ class _StorageClient:
     ) -> Any:
         from slackwater.client.errors import SidecarEnded
 
-        run, attempt = self._client.run_in_shared_sidecar, function
+        run = partial(self._client.run_in_shared_sidecar, in_memory=self._given == _IN_MEMORY)
+        attempt = function
         while True:
             try:
                 return run(_in_sidecar, attempt, self._name, url, options)
@@ -119,6 +120,8 @@ class _Handlers:
 def _described(storage: Any) -> str:
     if storage is None:
         return _IN_LOG
+    if type(storage) is import_module("optuna.storages").InMemoryStorage:
+        return _IN_MEMORY
     return storage if isinstance(storage, str) else _AN_OBJECT
 
 
@@ -174,6 +177,7 @@ def _in_sidecar(
     if not (is_there or "storage" in options):
         raise slackwater.DataLost(
             f"the DaskStorage {name!r} was given an object, which ended with an earlier "
-            "scheduler. Make it again: with a database's URL, or nothing, it outlasts a restart"
+            "scheduler or the cluster's first user. Make it again: with a database's URL, or "
+            "nothing, it outlasts a restart"
         )
     return function(scheduler, options)

@@ -10,6 +10,7 @@ from slackwater.client.connection import Connection
 from slackwater.client.errors import LimitExceeded
 from slackwater.client.provenance import check_scheduler_can_load
 from slackwater.config.limits import MAX_SIDECAR_BYTES
+from slackwater.protocol.sidecars import Sharing
 from slackwater.serialization import classes, unpack_exception
 from slackwater.system import writes
 
@@ -27,14 +28,20 @@ class RunningOnScheduler(Connection):
                 "Slackwater's run_on_scheduler has no dask_scheduler to pass, since functions run "
                 "in a process of their own; use scheduler_info, who_has or has_what"
             )
-        return self._run_in_sidecar(False, function, args, kwargs)
+        return self._run_in_sidecar(Sharing.OWN, function, args, kwargs)
 
-    def run_in_shared_sidecar(self, function: Callable[..., T], *args: Any) -> T:
-        """For state that tasks share. All clients' calls take turns, so each must be brief."""
-        return self._run_in_sidecar(True, function, args, {})
+    def run_in_shared_sidecar(
+        self, function: Callable[..., T], *args: Any, in_memory: bool = False
+    ) -> T:
+        """For state that tasks share. All clients' calls take turns, so each must be brief.
+
+        State that is `in_memory` can't write files, and outlasts the coming of the first user.
+        """
+        shared = Sharing.IN_MEMORY if in_memory else Sharing.SHARED
+        return self._run_in_sidecar(shared, function, args, {})
 
     def _run_in_sidecar(
-        self, shared: bool, function: Callable[..., T], args: Any, kwargs: dict[str, Any]
+        self, shared: Sharing, function: Callable[..., T], args: Any, kwargs: dict[str, Any]
     ) -> T:
         call = classes.dumps((function, args, kwargs))
         if len(call) > MAX_SIDECAR_BYTES:

@@ -2,7 +2,17 @@
 
 from __future__ import annotations
 
+from enum import IntEnum
+
 from slackwater.protocol.base import Record
+
+
+class Sharing(IntEnum):
+    """Which process a call is for."""
+
+    OWN = 0
+    SHARED = 1  # by all clients; a confined one takes its place once there are users
+    IN_MEMORY = 2  # the confined one from the start, for state that needs no files
 
 
 class SidecarCall(Record):
@@ -10,6 +20,6 @@ class SidecarCall(Record):
 
     instance: int  # of the only scheduler that may take it
     session: int
-    shared: bool  # whether it is for the process that all clients share
+    shared: Sharing
     number: int
     pickled: bytes | None  # None if its caller has stopped waiting

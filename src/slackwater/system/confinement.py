@@ -37,6 +37,13 @@ def _all_but(folder: Path, hidden: Collection[Path]) -> Iterator[Path]:
             yield entry
 
 
+def can_confine() -> bool:
+    try:
+        return _call(_CREATE_RULESET, None, 0, _ASK_VERSION) > 0
+    except OSError:
+        return False
+
+
 def confine(hidden: Collection[str], writable: Collection[str]) -> None:
     """From now on this process and its children read no file under `hidden`, write only under
     `writable`, and can't look into other processes. Raises OSError if the kernel can't do it."""

@@ -37,7 +37,7 @@ from slackwater.net.tokens import find_token
 from slackwater.protocol.base import Cause, Failure, Output, Ping, Rejected, superseded
 from slackwater.protocol.clients import Change, ClientWelcome, Goodbye, ToClient
 from slackwater.protocol.parts import Joiner, Part
-from slackwater.protocol.sidecars import SidecarCall
+from slackwater.protocol.sidecars import Sharing, SidecarCall
 from slackwater.protocol.tokens import Tokens
 from slackwater.protocol.transfers import PutDone
 from slackwater.system.liveness import this_process
@@ -117,7 +117,7 @@ class Link:
         self._token, self._user, self._timeout = token, user, timeout
         self._instances: list[int] = []  # of the schedulers that it has met
         self._channel: Channel | None = None
-        self._sidecars: dict[bool, Channel] = {}  # by whether all clients share the process
+        self._sidecars: dict[Sharing, Channel] = {}  # by whether all clients share the process
         self._sidecar_in_use = asyncio.Lock()
         self._sidecar_calls = count()
         self._uploading: dict[int, asyncio.Task[None]] = {}  # by the id of their Outgoing
@@ -169,7 +169,7 @@ class Link:
             if not reply.done():
                 soon(self._loop, cancel)
 
-    async def call_sidecar(self, pickled: bytes, shared: bool) -> bytes:
+    async def call_sidecar(self, pickled: bytes, shared: Sharing) -> bytes:
         """Sends it again if the connection breaks, for as long as the scheduler is the same."""
         async with self._sidecar_in_use:
             session = self.session

@@ -18,10 +18,11 @@ from msgspec.msgpack import Decoder
 from slackwater.config.settings import NETWORKS_VARIABLE, SchedulerSettings
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.net.channel import Channel, wrap
-from slackwater.net.tokens import TOKEN_VARIABLE, token_path
-from slackwater.protocol.sidecars import SidecarCall
+from slackwater.net.tokens import TOKEN_VARIABLE, token_folder
+from slackwater.protocol.sidecars import Sharing, SidecarCall
 from slackwater.protocol.tokens import WORKER_TICKET
 from slackwater.runtime.serving import Errands
+from slackwater.system.confinement import can_confine
 
 _BYTES = Decoder(bytes)
 _CALL = Decoder(SidecarCall)
@@ -75,17 +76,19 @@ class Sidecars:
         self._errands = errands
         self._machine = machine
         self._environment = environment | {NETWORKS_VARIABLE: settings.trusted_networks}
-        secrets = settings.state_dir, token_path(0).parent, settings.scheduler_file
+        secrets = settings.state_dir, token_folder(), settings.scheduler_file
         self._secrets = [os.path.expanduser(each) for each in secrets if each]
         self._shared = {is_confined: self._new(is_confined) for is_confined in (False, True)}
-        self._latest: dict[tuple[int, int, bool], _Latest] = {}  # by session, ticket and `shared`
+        self._latest: dict[tuple[int, int, Sharing], _Latest] = {}  # by session, ticket and kind
 
     def _new(self, is_confined: bool) -> _Sidecar:
         return _Sidecar(self._environment, self._secrets if is_confined else [])
 
     def _first_for(self, call: SidecarCall, ticket: int) -> _Sidecar:
         has_users = self._machine.has_users()
-        return self._shared[has_users] if call.shared else self._new(has_users and bool(ticket))
+        if call.shared is Sharing.OWN:
+            return self._new(has_users and bool(ticket))
+        return self._shared[has_users or (call.shared is Sharing.IN_MEMORY and can_confine())]
 
     async def serve(self, client: Channel) -> None:
         machine, ticket = self._machine, client.ticket
