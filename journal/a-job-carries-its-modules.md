@@ -1,5 +1,8 @@
 # A job carries its modules
 
+The search for modules, and the owners after `restart`, have since given way to
+[what a job has imported](what-a-job-has-imported.md).
+
 ## The problem
 
 A worker ran each of the user's modules [as it was at the submission](one-version-of-a-module.md), which

@@ -10,7 +10,9 @@ import dask
 import pytest
 from msgspec.msgpack import encode
 from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
 
+from slackwater import Event
 from slackwater.client import editions
 from slackwater.client.editions import MOST_TEXT, Edition
 from slackwater.config.limits import MAX_BATCH_TASKS
@@ -24,14 +26,8 @@ from .test_old_answers import bug, desk, idle, is_told  # noqa: F401
 
 PROJECT = {
     "old_rates/__init__.py": "",
-    "old_rates/main.py": (
-        "import json, old_rates_a as a\nclass Rate: pass\n"
-        "def rate():\n    from . import (\n        late,\n    )\n    from .deep.er import thing"
-    ),
-    "old_rates/late.py": "import importlib; importlib.import_module('old_rates_b')",
-    "old_rates/deep/__init__.py": "",
-    "old_rates/deep/er.py": "from ..main import Rate as thing",
-    "old_rates_a.py": "",
+    "old_rates/main.py": "import json, old_rates_a\nclass Rate: pass\ndef rate(): pass",
+    "old_rates_a.py": "__import__('b_setar_dlo'[::-1])",
     "old_rates_b.py": "",
 }
 
@@ -54,15 +50,23 @@ def project(tmp_path, monkeypatch):
         del sys.modules[name]
 
 
-@pytest.mark.parametrize("how", ["function", "object", "module", "statement"])
-def test_an_edition_has_what_a_pickle_names_and_all_that_that_imports(project, tmp_path, how):
-    def with_statement():
-        from old_rates import main  # noqa: F401
+def sources_in(folder, edition):
+    sources = read_edition(edition.packed).files
+    return {os.path.relpath(e.path, folder): e for e in sources if e.path.startswith(str(folder))}
 
-    values = project.rate, [project.Rate()], lambda: (os.sep, project.rate), with_statement
-    value = dict(zip(["function", "object", "module", "statement"], values, strict=True))[how]
-    sources = read_edition(edition_of(value).packed).files
-    assert {os.path.relpath(e.path, tmp_path): e.text.decode() for e in sources} == PROJECT
+
+@pytest.mark.parametrize("how", ["function", "object", "module"])
+def test_an_edition_has_what_is_imported_and_the_source_of_only_what_is_named(
+    project, tmp_path, how
+):
+    values = {"function": project.rate, "object": [project.Rate()], "module": lambda: project.rate}
+    sources = sources_in(tmp_path, edition_of(values[how]))
+    assert {name: each.text and each.text.decode() for name, each in sources.items()} == {
+        "old_rates/__init__.py": b"",
+        "old_rates/main.py": PROJECT["old_rates/main.py"],
+        "old_rates_a.py": None,
+        "old_rates_b.py": None,
+    }
 
 
 def test_work_with_none_of_the_users_modules_has_no_edition():
@@ -74,17 +78,23 @@ def test_an_edition_leaves_out_what_pip_has_installed_in_any_folder(project, tmp
     assert not edition_of(project.rate).files
 
 
-def test_a_large_projects_edition_has_the_nearest_files(project, tmp_path, monkeypatch):
+def test_a_large_projects_edition_has_only_what_is_named(project, tmp_path, monkeypatch):
     monkeypatch.setattr(editions, "MOST_FILES", 2)
-    names = {os.path.relpath(each, tmp_path) for each in edition_of(project.rate).files}
-    assert names == {"old_rates/__init__.py", "old_rates/main.py"}
+    assert list(sources_in(tmp_path, edition_of(project.rate))) == ["old_rates/main.py"]
+
+
+def test_an_edition_gains_what_its_client_imports_later(project, tmp_path):
+    first = edition_of(project.rate)
+    importlib.import_module("old_rates.unused")
+    assert "old_rates/unused.py" in sources_in(tmp_path, first.renewed().with_all(set()))
 
 
 def test_an_edition_is_read_again_only_after_an_edit(project, tmp_path):
     first = edition_of(project.rate)
     assert first.renewed().packed == first.packed
     (tmp_path / "old_rates_b.py").write_text("RATE = 2")
-    assert b"RATE = 2" in [each.text for each in read_edition(first.renewed().packed).files]
+    digest = sources_in(tmp_path, first.renewed())["old_rates_b.py"].digest
+    assert digest == xxh3_64_intdigest(b"RATE = 2")
 
 
 def test_a_later_batch_of_a_graph_brings_its_own_modules(desk):  # noqa: F811
@@ -116,13 +126,13 @@ def test_a_module_that_is_too_long_to_send_runs_from_a_copy_or_fails_its_job(des
 
 
 def test_a_worker_with_another_disk_runs_its_own_file(desk, monkeypatch):  # noqa: F811
-    def elsewhere(path, inherited, read=editions._file_at):
-        file = read(path, inherited)
+    def elsewhere(*arguments, read=editions._file_at):
+        file = read(*arguments)
         return file._replace(source=replace(file.source, disk=1, digest=1, text=b"RATE = 22"))
 
     monkeypatch.setattr(editions, "_file_at", elsewhere)
-    desk.module("RATE = 1")
-    assert desk.client.submit(lambda: __import__("old_rates").RATE).result() == 1
+    module = desk.module("RATE = 1")
+    assert desk.client.submit(lambda: module.RATE).result() == 1
 
 
 def test_a_tasks_own_tasks_run_its_version_of_a_module_that_its_client_lacks(desk):  # noqa: F811
@@ -186,7 +196,7 @@ def test_restart_leaves_a_module_of_set_ups_that_has_not_been_edited(desk):  # n
     assert desk.client.submit(module.rate, 0).result() == 101
 
 
-@pytest.mark.parametrize("why", ["a plugin or a preload may have kept", "can't be run again"])
+@pytest.mark.parametrize("why", ["a plugin or a preload may have kept", "division by zero"])
 def test_a_task_is_told_if_restart_cannot_renew_a_module(desk, why):  # noqa: F811
     module = desk.module(STATEFUL.format(1))
     if "plugin" in why:
@@ -198,7 +208,7 @@ def test_a_task_is_told_if_restart_cannot_renew_a_module(desk, why):  # noqa: F8
         assert why in str(desk.client.submit(module.rate, number).exception())
 
 
-@bug("edit-of-a-module-that-the-client-lacks")
+@bug("first-import-runs-a-later-edit")
 def test_a_first_import_after_an_edit_runs_the_jobs_version_of_a_module_that_its_client_lacks(desk):  # noqa: F811
     desk.module("RATE = 1")
     with desk.busy():
@@ -258,12 +268,8 @@ def test_restart_and_run_heed_a_module_that_no_edition_names(desk, is_edited, is
         desk.module(STATEFUL.format(22), "old_rates" if is_edited else "old_rates_b")
         desk.client.restart()
         desk.client.run(own.load)
-        rate = other.submit(call, name, "rate")
-        if is_edited:
-            assert "Call client.run again" in str(rate.exception())
-            assert desk.client.submit(call, name, "rate").result() == 22
-        else:
-            assert rate.result() == 101
+        assert other.submit(call, name, "rate").result() == 101
+        assert desk.client.submit(call, name, "rate").result() == (22 if is_edited else 1)
 
 
 def test_restart_has_no_bearing_on_an_edit_that_comes_after_it(desk):  # noqa: F811
@@ -293,11 +299,11 @@ def test_an_edition_bears_odd_folders_and_a_namespace_with_no_parent(project, tm
     sys.path.append(str(tmp_path / folder))  # `project` puts the path back
     importlib.import_module("old_rates_c.inner.deep")
     del sys.modules["old_rates_c"]
+    importlib.import_module("old_rates_d")
     edition = Edition().with_all({"old_rates_c.inner.deep", "old_rates_d", "old_rates_a"})
     assert str(tmp_path / "old_rates_a.py") in [e.path for e in read_edition(edition.packed).files]
 
 
-@bug("running-tasks-module-is-not-seen")
 def test_a_task_runs_the_module_that_one_which_is_still_running_has_written(idle):  # noqa: F811
     def write():
         Path(path).write_text("RATE = 22")
@@ -315,4 +321,24 @@ def test_a_task_runs_the_module_that_one_which_is_still_running_has_written(idle
     reader, _writer = client.submit(rate), client.submit(write)
     found = reader.result()
     read.write_text("")
+    assert found == 22
+
+
+def test_a_module_that_a_running_task_has_rewritten_counts_once_that_sets_an_event(idle):  # noqa: F811
+    def write():
+        Path(path).write_text("def rate(): return 22")
+        Event("written").set()
+        Event("read").wait()
+
+    def rate(name):
+        Event("written").wait()
+        return __import__(name).rate()
+
+    idle.client = idle.fleet.start(1, cap="1GiB", slots=2)
+    path = idle.module("def rate(): return 1").__file__
+    other = idle.module("def nothing(): pass", "old_rates_b")
+    idle.client.submit(other.nothing).result()  # so the next job's edition has both
+    jobs = idle.client.compute([dask.delayed(rate)("old_rates"), dask.delayed(write)()])
+    found = jobs[0].result()
+    Event("read", idle.client).set()
     assert found == 22

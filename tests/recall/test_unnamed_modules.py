@@ -2,10 +2,10 @@
 
 import importlib
 
-from .test_editions import STATEFUL
-from .test_old_answers import bug, desk, idle  # noqa: F401
+from slackwater import Event
 
-OPEN = bug("restart-misjudges-whose-a-module-is")
+from .test_editions import STATEFUL
+from .test_old_answers import desk, idle, is_told  # noqa: F401
 
 
 def caller():
@@ -15,7 +15,6 @@ def caller():
     return call
 
 
-@OPEN
 def test_a_module_follows_an_edit_of_what_it_imports_though_another_client_has_run(desk):  # noqa: F811
     client, call, name = desk.client, caller(), "old_rates"[::-1]
     own = desk.module("RATE = 1\ndef load(): pass", "old_rates_b")
@@ -32,7 +31,6 @@ def test_a_module_follows_an_edit_of_what_it_imports_though_another_client_has_r
         assert client.submit(call, name, "rate").result() == 22
 
 
-@OPEN
 def test_anothers_restart_spares_a_module_that_only_it_has_named(desk):  # noqa: F811
     call, module = caller(), desk.module(STATEFUL.format(1))
     name, own = module.__name__[::-1], desk.module(STATEFUL.format(1), "old_rates_b")
@@ -44,10 +42,9 @@ def test_anothers_restart_spares_a_module_that_only_it_has_named(desk):  # noqa:
         desk.client.restart()
         desk.client.run(own.load)
         rate = other.submit(call, name, "rate", pure=False)
-        assert "Call client.run again" in str(rate.exception()) or rate.result() == 101
+        assert rate.result() == 101
 
 
-@OPEN
 def test_a_restart_renews_a_module_though_the_client_names_none(desk):  # noqa: F811
     call, name = caller(), desk.module(STATEFUL.format(1)).__name__[::-1]
     desk.client.run(call, name, "load")
@@ -55,3 +52,28 @@ def test_a_restart_renews_a_module_though_the_client_names_none(desk):  # noqa: 
     desk.client.restart()
     desk.client.run(call, name, "load")
     assert desk.client.submit(call, name, "rate").result() == 122
+
+
+def test_a_module_that_one_restart_has_passed_over_is_fresh_after_the_next(desk):  # noqa: F811
+    own = desk.module("RATE = 1\ndef load(): pass", "old_rates_b")
+    user = desk.module("from old_rates_b import RATE\ndef rate(_): return RATE")
+    desk.client.run(user.rate, 0)
+    desk.module("RATE = 22\ndef load(): pass", "old_rates_b")
+    desk.client.restart()
+    desk.client.run(own.load)
+    with desk.fleet.client() as later:
+        later.restart()
+        assert later.submit(user.rate, 1).result() == 22
+
+
+def test_a_job_that_waits_is_told_that_anothers_restart_has_renewed_its_module(desk):  # noqa: F811
+    desk.client.run((module := desk.module(STATEFUL.format(1))).load)
+    with desk.fleet.client() as other:
+        desk.module(STATEFUL.format(22))
+        job = other.submit(lambda _: module.rate(0), other.submit(Event("go", other).wait))
+        other.who_has([job])
+        desk.client.restart()
+        desk.client.run(module.load)
+        Event("go", other).set()
+        assert is_told(job)
+        assert other.submit(module.rate, 1).result() == 122

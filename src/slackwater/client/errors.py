@@ -86,6 +86,7 @@ _EXCEPTIONS: dict[Cause, type[Exception]] = {
     Cause.LOST: DataLost,
     Cause.UNLIKE: EnvironmentMismatch,
     Cause.REFUSED: LimitExceeded,
+    Cause.MIXED: RuntimeError,  # as when a worker sees that for itself
 }
 
 

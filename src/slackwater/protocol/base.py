@@ -69,6 +69,7 @@ class Cause(IntEnum):
     LOST = 6  # data that can't be recomputed is gone
     REFUSED = 7  # past a stated limit
     UNLIKE = 8  # no worker that it may run on has its client's environment
+    MIXED = 9  # its job has run two versions of a module
 
 
 class Fence(IntEnum):

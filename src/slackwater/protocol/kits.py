@@ -40,14 +40,30 @@ class Source(Record):
     real_path: str
     disk: int  # see `system.disks`
     digest: int
-    text: bytes | None  # if there was room for it
+    text: bytes | None  # if the job names its package, and there was room for it
     at_restart: int = 0  # its first digest since the client's `restart`, if that was another
 
 
 class Sources(Record):
     files: list[Source] = []
     restart: int = 0  # tells the client's latest `restart` from any other
-    tops: list[str] = []  # the files' top-level modules
+
+
+class Imported(Record):
+    """One of the user's own modules, as a task process has read it from its disk."""
+
+    name: str
+    path: str
+    disk: int  # see `system.disks`
+    digest: int
+    is_late: bool  # the file was written after the task's submission
+
+
+def module_changed(path: str) -> str:
+    return (
+        f"{path} has changed since this task was submitted, and a worker has no copy of it from "
+        "then. Submit the job again. To edit a module while its job waits, upload it"
+    )
 
 
 class Kit(Record):
@@ -73,7 +89,7 @@ def read_kit(content: bytes) -> Kit:
 
 
 def packed_edition(sources: Sources) -> bytes:
-    return zlib.compress(encode(sources)) if sources.files else b""
+    return zlib.compress(encode(sources)) if sources.files or sources.restart else b""
 
 
 def read_edition(packed: bytes) -> Sources:

@@ -6,16 +6,26 @@ Times are the wall clock's nanoseconds. Nothing is kept while the disk is full.
 from __future__ import annotations
 
 import os
+import sys
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import lru_cache
+from typing import NamedTuple
 
 from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
 from slackwater.system import writes
-from slackwater.system.versions import folders_above, is_installed, status_of, version_of
+from slackwater.system.versions import (
+    code_paths,
+    folders_above,
+    is_installed,
+    status_of,
+    version_of,
+)
 
 LEAST_REST_SECONDS, REST_A_SECOND = 0.2, 200  # between the worker's looks
+MOST_NEIGHBOURS = 256  # of a folder, that are copied before any task has imported them
 _LIST = "seen-"
 # What a task writes is for the tasks after it, on any worker. So its time gets these nanoseconds.
 MARK, MILLISECOND = 577_219, 10**6
@@ -26,6 +36,17 @@ edition = b""  # that of its task's job
 uploads: tuple[str, ...] = ()  # the worker's folder for those
 
 Versions = tuple[tuple[str, int], ...]  # paths, each with the time of its last change
+
+
+class Loaded(NamedTuple):
+    """A file that a task process has imported."""
+
+    name: str
+    place: str  # of its top-level module
+    digest: int
+    version: int  # of its file, or 0 if it came from a copy
+    changed: int  # when its path last came to lead to that version
+    is_tasks_work: bool
 
 
 class Copies:
@@ -44,6 +65,15 @@ class Copies:
                 os.makedirs(os.path.dirname(link), exist_ok=True)
                 os.symlink(path, link)
         _write_and_date(self._copy_of(path, changed), source, now)
+
+    def add_folder(self, folder: str) -> None:
+        """Its modules that have no copy yet, as a function may import one only when it runs."""
+        with suppress(OSError):
+            paths = [f"{folder}/{each}" for each in os.listdir(folder) if each.endswith(".py")]
+            for path in paths if len(paths) <= MOST_NEIGHBOURS else ():
+                now = time.time_ns()
+                if not self.has(path) and (version := _read_version(path)):
+                    self.add(path, *version, now)
 
     def note_current(self, versions: Versions, now: int) -> None:
         if versions != self._listed[0]:
@@ -64,10 +94,9 @@ class Copies:
                 if (status := status_of(path)) is None:
                     continue
                 if known.get(path, (0, 0))[0] != (version := version_of(status)):
-                    changed, source = last_change(path, status), read(path)
-                    if version_of(status_of(path)) != version:
+                    if not (found := _read_version(path)):
                         continue
-                    _write_and_date(self._copy_of(path, changed), source, now)
+                    _write_and_date(self._copy_of(path, changed := found[0]), found[1], now)
                     known[path] = version, changed
                 current.append((path, known[path][1]))
             self.note_current(tuple(current), now)
@@ -98,6 +127,15 @@ class Copies:
         first = max((each for each in changes if each <= then), default=0)
         return any(read(self._copy_of(path, e)) != source for e in changes if e >= first)
 
+    def has_edit_since(self, then: int) -> bool:
+        """Of any file, by anything but a task."""
+        for path in self._paths():
+            is_newer = (status := status_of(path)) and last_change(path, status) > then
+            is_edited = status and is_newer and not is_tasks_work(path, status)
+            if is_edited and self.has_other_than(path, read(path), then):
+                return True
+        return False
+
     def _paths(self) -> list[str]:
         paths = []
         with suppress(OSError):
@@ -121,6 +159,54 @@ class Copies:
 def is_own(path: str) -> bool:
     """Whether it is neither installed nor uploaded."""
     return not (is_installed(path) or path.startswith(uploads))
+
+
+def is_pips(name: str, path: str) -> bool:
+    """Whether a module's file is in a folder that `pip install --target` has filled."""
+    return _has_packages(os.path.dirname(place_of(name, path)))
+
+
+@lru_cache(maxsize=1_024)
+def _has_packages(folder: str) -> bool:
+    with suppress(OSError):
+        return any(each.endswith(".dist-info") for each in os.listdir(folder))
+    return False
+
+
+def place_of(name: str, path: str) -> str:
+    """The file or folder of a module's top-level one."""
+    for _ in range(name.count(".") + os.path.basename(path).startswith("__init__.")):
+        path = os.path.dirname(path)
+    return path
+
+
+def root_of(path: str) -> str:
+    """The nearest folder above it that is no package."""
+    above = folders_above(os.path.realpath(path))
+    return next((each for each in above if not os.path.exists(f"{each}/__init__.py")), "/")
+
+
+def mark_tasks_work() -> None:
+    """Comes as the running task ends, and before it does what another may be waiting for."""
+    if writes.page and writes.page.changed.size:
+        for place in map(os.fsdecode, writes.page.changed.listed()):
+            if place.endswith(".py") or os.path.isdir(place):  # which it has moved there
+                _mark(place, writes.page.began)
+
+
+def _mark(place: str, began: int) -> None:
+    """One whose time the task has set or kept, as a copy's, only if it may be imported.
+
+    Its root gets a new time too, so that every process looks at its modules again.
+    """
+    for path in (each for each in code_paths(place) if each.endswith(".py")):
+        with suppress(OSError), writes.exempt():
+            made, root = (status := os.stat(path)).st_mtime_ns, root_of(path)
+            is_known = made >= began or Copies(uploads[0]).has(path)
+            if is_known or root in map(os.path.realpath, sys.path):
+                os.utime(path, ns=(status.st_atime_ns, made - made % MILLISECOND + MARK))
+                os.utime(root)  # which needs no ownership, but is coarse
+                os.utime(root, ns=(time.time_ns(),) * 2)
 
 
 def is_marked(status: os.stat_result) -> bool:
@@ -148,6 +234,14 @@ def read(path: str) -> bytes:
     with suppress(OSError), open(path, "rb") as file:
         return file.read()
     return b""
+
+
+def _read_version(path: str) -> tuple[int, bytes] | None:
+    """Its last change and its source. None if it is saved meanwhile."""
+    if (status := status_of(path)) is None:
+        return None
+    found = last_change(path, status), read(path)
+    return found if version_of(status_of(path)) == version_of(status) else None
 
 
 def _write_and_date(path: str, content: bytes, now: int) -> None:

@@ -153,13 +153,12 @@ class SetUp:
             self._tell(news)
         return not (news and news.taken)
 
-    def obstacle(self, session: int) -> str:
+    def obstacle(self) -> str:
         """Why the next task would lack set-up that it needs, or ""."""
         context = self.context
         is_retry = bool(errors)
         obstacle = context.refusal or self._clash or self.code.obstacle()
-        is_set_up, has_plugins = not self.plugins.serves_tasks, bool(context.plugins)
-        obstacle = obstacle or self.code.on_disk.follow_restart(session, is_set_up, has_plugins)
+        obstacle = obstacle or self.code.on_disk.follow_restart(bool(context.plugins))
         obstacle = obstacle or self.plugins.require(context)
         if is_retry:
             self._report()

@@ -26,6 +26,7 @@ from slackwater.core.state.users import User
 from slackwater.core.state.worker_status import WorkerStatus
 from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Options, ToClient
+from slackwater.protocol.kits import Imported
 from slackwater.protocol.observing import Sighting
 from slackwater.protocol.pauses import FULL_OF_TASKS, HUNG_DISK
 from slackwater.protocol.views import GroupReport, JobError
@@ -346,6 +347,8 @@ class Job:
     targets: Sequence[str] = ()  # likewise
     submitter: int = 0  # the key of the task that last added to it, if any did
     joined_at: int = 0  # the latest run's number, when the cache last gave out its unfinished work
+    imported: dict[str, list[Imported]] = field(default_factory=dict)  # by name, as in Done
+    mixed: str = ""  # a file of which those have two versions
     groups: dict[str, Group] = field(default_factory=dict)
     parked: dict[object, dict[int, None]] = field(default_factory=dict)  # see `core.state.notes`
     awaiting_user: list[int] = field(default_factory=list)  # keys: see `Restored`

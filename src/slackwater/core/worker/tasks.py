@@ -330,6 +330,7 @@ class Tasks:
             cut=result.cut,
             wrote=result.wrote,
             uncovered=result.uncovered,
+            imported=result.imported,
         )
         self.reports.add_finish(done)
         self._outbox.append(done)

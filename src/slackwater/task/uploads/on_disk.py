@@ -1,13 +1,13 @@
 """The user's own modules that a task process imports from a disk, and not from an upload.
 
 A task runs each as it was when the task was submitted. A process that has another version gives way
-to a new one. Where the client has the same file, the job's edition says which version that is. For
-any other, the worker's copy that was current then is taken. A task that can't have it fails.
+to a new one. Where the client has imported the same file, the job's edition says which version that
+is. For any other, the worker's copy that was current then is taken, and the task reports what it
+ran: see `core.scheduler.tasks.versions`. A job that would mix two versions fails.
 """
 
 from __future__ import annotations
 
-import importlib
 import os
 import sys
 import time
@@ -16,53 +16,33 @@ from contextlib import suppress
 from importlib.machinery import ExtensionFileLoader, SourceFileLoader
 from importlib.util import cache_from_source
 from math import inf
-from types import ModuleType
-from typing import Any, NamedTuple
+from typing import TYPE_CHECKING, Any
 from zipimport import zipimporter
 
 from xxhash import xxh3_64_intdigest
 
-from slackwater import program
-from slackwater.protocol.kits import Source, read_edition
-from slackwater.system import module_copies, writes
+from slackwater.protocol.base import sendable, session_of
+from slackwater.protocol.kits import Imported, Source, module_changed, read_edition
+from slackwater.protocol.slots import Execute, Outcome, Result
+from slackwater.system import module_copies
 from slackwater.system.module_copies import (
-    MARK,
-    MILLISECOND,
     Copies,
+    Loaded,
     is_marked,
     is_own,
     is_tasks_work,
     last_change,
+    mark_tasks_work,
+    place_of,
     read,
+    root_of,
 )
-from slackwater.system.versions import (
-    code_in,
-    code_paths,
-    folders_above,
-    package_digest,
-    status_of,
-    version_of,
-)
+from slackwater.system.versions import code_in, package_digest, status_of, version_of
 
-_CHANGED = (
-    "{} has changed since this task was submitted, and this worker has no copy of it from then. "
-    "Submit the job again. To edit a module while its job waits, upload it"
-)
-_IN_USE = (
-    "{} has been edited since set-up imported it, and a plugin or a preload may have kept "
-    "something in it. Upload it, or restart the workers"
-)
-_RUN_AGAIN = (
-    "{} has been edited, and another client has called restart and run since. So its module has "
-    "lost what this client's set-up left there. Call client.run again"
-)
+if TYPE_CHECKING:
+    from slackwater.task.uploads.restarts import Restarts
 
-
-class _Loaded(NamedTuple):
-    place: str  # of its top-level module
-    digest: int
-    version: int  # of its file, or 0 if it came from a copy
-    changed: int  # when its path last came to lead to that version
+REPORT_SECONDS = 1.0  # after which the same imports are told again, as a scheduler may be new
 
 
 class OnDisk:
@@ -73,18 +53,14 @@ class OnDisk:
         self._copies = Copies(os.path.abspath(folder))
         self._sources: dict[str, Source] = {}  # of the edition, by either of their paths
         self._restart = 0  # the task's client's latest
-        self._tops: set[str] = set()  # of the edition
-        # By each restart that a call of `run` has followed, the modules that it left to others.
-        self._spared: dict[int, set[str]] = {}
-        self._callers: dict[int, set[str]] = {}  # by session, the modules that its `run` has used
-        self._unnamed: set[str] = set()  # those that a call has imported, and its edition lacked
-        self._calling = 0, self._tops, set[str]()  # and the modules that it has found loaded
-        self._bereft: dict[int, str] = {}  # the edited file for which a caller's have run again
-        self._reloaded_for = 0  # the restart, in a process that has lost some set-up by that
-        self._is_reloading = self._may_be_outdated = False
+        self._restarts: Restarts | None = None  # once any has reached this process
+        self._session = 0  # the latest task's
+        self._callers: dict[int, set[str]] = {}  # by session, the modules that its `run` has seen
         self._roots: dict[str, int] = {}  # of its own modules, each with its time at the last look
-        self._loaded: dict[str, dict[str, _Loaded]] = {}  # by top-level name, and then by path
-        self._own: dict[str, _Loaded] = {}  # those that it has not inherited
+        self._loaded: dict[str, dict[str, Loaded]] = {}  # by top-level name, and then by path
+        self._own: dict[str, Loaded] = {}  # those that it has not inherited
+        self._newest = 0  # the last change of any of those
+        self._reported: dict[int, float] = {}  # by group, when its job was told of those
         self._agreed: set[str] = set()  # those that need no look while edition and roots stay
         self._digests: dict[str, int] = {}  # by place
         self._archives: dict[str, int] = {}  # the version whose contents zipimport has listed
@@ -95,27 +71,39 @@ class OnDisk:
     def after_fork(self) -> None:
         """A new fork would have the same."""
         self._own, self._roots, self._since, self._until = {}, {}, -inf, inf
+        self._reported = {}
+        if self._restarts:
+            self._restarts.after_fork()
 
     def _use(self, edition: bytes) -> None:
         if edition != module_copies.edition:
             sources, self._restart = (sent := read_edition(edition)).files, sent.restart
             self._sources = {e.real_path: e for e in sources} | {e.path: e for e in sources}
-            module_copies.edition, self._tops, self._until = edition, set(sent.tops), -inf
+            module_copies.edition, self._until = edition, -inf
             self._agreed.clear()
+            self._reported.clear()
+            named = (each.path for each in sources if each.text is not None)
+            for folder in {os.path.dirname(each) for each in named if self._as_sent(each)}:
+                self._copies.add_folder(folder)
 
-    def begin_task(self, submitted: float, edition: bytes) -> bool:
+    def begin_task(self, order: Execute, edition: bytes) -> bool:
         """False if this process has a module in another version than the task's."""
-        self._submitted = submitted
+        self._submitted, self._session = order.submitted, session_of(order.key)
         self._use(edition)
+        if self._restart and self._loaded and not self._restarts:
+            from slackwater.task.uploads.restarts import Restarts  # few processes need it
+
+            self._restarts = Restarts(self._loaded, self._callers, self._is_outdated)
+        fits = not self._restarts or self._restarts.choose(order, self._restart, self._own)
+        return self._has_versions_of(order.submitted) and fits
+
+    def _has_versions_of(self, submitted: float) -> bool:
         roots = self._roots and {each: _time_of(each) for each in self._roots}
         if self._since <= submitted <= self._until and roots == self._roots:
             return True
-        if self._reloaded_for not in (0, self._restart):
-            return False
         if roots != self._roots:
             self._agreed.clear()
         self._roots, self._since, self._until = roots, -inf, time.monotonic()
-        self._may_be_outdated = self._restart != 0 and self._spared.get(self._restart) != set()
         current, now = [], time.time_ns()
         for path, loaded in self._own.items():
             if path in self._agreed or (status := status_of(path)) is None:
@@ -142,95 +130,68 @@ class OnDisk:
         self._copies.note_current(tuple(current), now)
         return True
 
-    def follow_restart(self, session: int, is_set_up: bool, has_plugins: bool) -> str:
-        """After `restart`, set-up's modules all run again if any has been edited, as on Dask.
-
-        That is only for this client, until it calls `run`. Those that only other clients' work has
-        named are left alone. Says why the task can't run.
-        """
-        if is_set_up:
-            self._calling = session, self._tops, set(self._loaded)
-        elif session in self._bereft:
-            return _RUN_AGAIN.format(self._bereft[session])
-        if not self._may_be_outdated:
+    def follow_restart(self, has_plugins: bool) -> str:
+        """Comes before each task. Says why it can't run."""
+        if not self._restarts:
             return ""
-        before = {top: dict(each) for top, each in self._loaded.items()}
-        others = {caller: tops for caller, tops in self._callers.items() if caller != session}
-        due = self._spared.get(self._restart, set(before))
-        spared = due.intersection(set[str]().union(*others.values())) - self._tops
-        modules = {
-            os.path.abspath(at): e for e in list(sys.modules.values()) if (at := _file_of(e))
-        }
-        modules = {at: e for at, e in modules.items() if at.endswith(".py")}
-        self._is_reloading = True
-        try:
-            if self._restart not in self._spared and any(
-                at in modules and self._is_outdated(at, it)
-                for top in spared & self._unnamed
-                for at, it in before[top].items()
-            ):
-                spared -= self._unnamed  # since the edit may be this client's
-            loaded = {path: it for top in due - spared for path, it in before[top].items()}
-            modules = {at: e for at, e in modules.items() if at in loaded}
-            edited = next((at for at in modules if self._is_outdated(at, loaded[at])), "")
-            if edited and has_plugins:
-                return _IN_USE.format(edited)
-            if edited and not is_set_up:
-                self._reloaded_for = self._restart
-            elif edited:
-                self._bereft |= {e: edited for e, tops in others.items() if tops & (due - spared)}
-            for module in modules.values() if edited else ():  # each after those that it imports
-                program.forget_functions()
-                importlib.reload(module)
-        except (Exception, SystemExit) as error:
-            self._loaded = before
-            return f"a module that set-up had imported can't be run again: {error!r}"
-        finally:
-            self._is_reloading = False
-        self._may_be_outdated = False
-        if is_set_up:
-            self._spared[self._restart] = spared
-        return ""
+        if self._restarts.changes_view:
+            self._digests.clear()
+        return self._restarts.enter(has_plugins, self._own)
 
     def note_call(self) -> None:
         """The latest set-up has called a user's function."""
-        session, tops, found = self._calling
-        self._bereft.pop(session, None)
-        self._unnamed |= self._loaded.keys() - found - tops  # any later call may use them unseen
-        if used := self._loaded.keys() & (tops | self._unnamed):
-            self._callers.setdefault(session, set()).update(used)
+        if self._loaded:
+            self._callers[self._session] = set(self._loaded)
+        if self._restarts:
+            self._restarts.note_call(self._session)
 
-    def _is_outdated(self, path: str, loaded: _Loaded) -> bool:
+    def _is_outdated(self, path: str, loaded: Loaded) -> bool:
         """Not if it was edited only after the restart."""
         sent, status = self._as_sent(path), status_of(path)
         if status is None or (sent and sent.at_restart == loaded.digest):
             return False
-        wanted = self._version_for_task(path, status, last_change(path, status), read(path))
+        if version_of(status) == loaded.version:
+            return False
+        try:
+            wanted = self._version_for_task(path, status, last_change(path, status), read(path))
+        except RuntimeError:  # only a task that imports it need fail
+            return True
         return xxh3_64_intdigest(wanted) != loaded.digest
 
-    def end_task(self, is_set_up: bool) -> None:
+    def end_task(self, order: Execute, outcome: Outcome | None) -> None:
         """What `run` writes is an edit like any other."""
-        if writes.page and writes.page.changed.size and not is_set_up:
-            for place in map(os.fsdecode, writes.page.changed.listed()):
-                if place.endswith(".py") or os.path.isdir(place):  # which it has moved there
-                    self._mark(place)
+        if not order.sets_up:
+            mark_tasks_work()
+            if self._own and isinstance(outcome, Result):
+                outcome.imported = self._report(order.group)
         self._submitted = inf
-        if is_set_up:  # plugins come next, with no edition
+        if order.sets_up:  # plugins come next, with no edition
             self._use(b"")
+            if self._restarts:
+                self._restarts.end_set_up(self._own)
 
-    def _mark(self, place: str) -> None:
-        """One whose time the task has set or kept, as a copy's, only if it may be imported.
+    def _report(self, group: int) -> list[Imported] | None:
+        """Of the files whose version neither the job's edition nor a task has decided."""
+        now, since = time.monotonic(), _wall_time(self._submitted)
+        if self._newest <= since and now < self._reported.get(group, -inf) + REPORT_SECONDS:
+            return None
+        self._reported = {e: at for e, at in self._reported.items() if now < at + REPORT_SECONDS}
+        self._reported[group] = now
+        return [
+            Imported(
+                each.name,
+                sendable(path),
+                _disk_of(path),
+                each.digest,
+                is_late=each.version != 0 and each.changed > since,
+            )
+            for path, each in self._own.items()
+            if not (each.is_tasks_work or path in self._agreed or self._as_sent(path))
+        ] or None
 
-        Its root gets a new time too, so that every process looks at its modules again.
-        """
-        began = writes.page.began if writes.page else 0
-        for path in (each for each in code_paths(place) if each.endswith(".py")):
-            with suppress(OSError), writes.exempt():
-                made = (status := os.stat(path)).st_mtime_ns
-                if made >= began or self._copies.has(path) or _is_on_import_path(path):
-                    os.utime(path, ns=(status.st_atime_ns, made - made % MILLISECOND + MARK))
-                    os.utime(root := _root_of(path))  # which needs no ownership, but is coarse
-                    os.utime(root, ns=(time.time_ns(),) * 2)
+    def _note_own(self, path: str, loaded: Loaded) -> None:
+        self._own[path], self._newest = loaded, max(self._newest, loaded.changed)
+        self._reported.clear()
 
     def is_source(self, path: str) -> bool:
         return any(path in each for each in self._loaded.values())
@@ -251,7 +212,7 @@ class OnDisk:
         get_code, create = SourceFileLoader.get_code, ExtensionFileLoader.create_module
 
         def get_its_version(loader: Any, name: str) -> Any:
-            if (source := self._note(loader, self._is_reloading or _is_import(loader))) is None:
+            if (source := self._note(loader, _is_import(loader))) is None:
                 return get_code(loader, name)
             module_copies.running[os.path.abspath(loader.path)] = xxh3_64_intdigest(source)
             code = get_code(loader, name) if read(loader.path) == source else None
@@ -287,11 +248,13 @@ class OnDisk:
         now, changed, source = time.time_ns(), last_change(path, status), read(path)
         earlier = self._earlier(path, status, changed)
         if earlier != source if earlier else earlier == b"" and self._may_be_mixed(path, source):
-            raise RuntimeError(_CHANGED.format(path))
+            raise RuntimeError(module_changed(path))
         self._copies.add(path, changed, source, now)
-        loaded = _Loaded(path, xxh3_64_intdigest(source), version_of(status), changed)
+        digest, is_written = xxh3_64_intdigest(source), is_tasks_work(path, status)
+        loaded = Loaded(top, path, digest, version_of(status), changed, is_written)
         self._loaded.setdefault(top, {}).setdefault(path, loaded)
-        self._own.setdefault(path, loaded)
+        if not known:
+            self._note_own(path, loaded)
         self._until = min(self._until, time.monotonic())
         self.on_import(top)
 
@@ -300,9 +263,11 @@ class OnDisk:
         path, top = os.path.abspath(loader.path), loader.name.partition(".")[0]
         if not (is_own(path) and (status := status_of(path))):
             return None
+        if self._restarts:
+            self._restarts.check(top)
         self._until = min(self._until, time.monotonic())
         self.on_import(top)
-        self._roots.setdefault(root := _root_of(path), _time_of(root))
+        self._roots.setdefault(root := root_of(path), _time_of(root))
         now, changed, present = time.time_ns(), last_change(path, status), read(path)
         source = (
             self._version_for_task(path, status, changed, present) if may_be_earlier else present
@@ -310,14 +275,12 @@ class OnDisk:
         if may_be_earlier:
             self._copies.add(path, changed, present, now)
         _remove_old_bytecode(path, status)
-        place = path
-        for _ in range(loader.name.count(".") + os.path.basename(path).startswith("__init__.")):
-            place = os.path.dirname(place)
+        place, digest = place_of(loader.name, path), xxh3_64_intdigest(source)
         version = version_of(status) if source == present else 0
-        loaded = _Loaded(place, xxh3_64_intdigest(source), version, changed)
+        loaded = Loaded(loader.name, place, digest, version, changed, is_tasks_work(path, status))
         self._loaded.setdefault(top, {})[path] = loaded
         if loader.name in sys.modules or not path.endswith(".py"):  # so it serves later tasks
-            self._own[path] = loaded
+            self._note_own(path, loaded)
         self._digests.pop(place, None)
         self._agreed.discard(path)
         return source
@@ -330,21 +293,19 @@ class OnDisk:
         if sent and not is_tasks_work(path, status):
             text = self._copies.with_digest(path, sent.digest) if sent.text is None else sent.text
             if text is None:
-                raise RuntimeError(_CHANGED.format(path))
+                raise RuntimeError(module_changed(path))
             return text
         earlier = self._earlier(path, status, changed)
         if earlier == b"" and self._may_be_mixed(path, present):
-            raise RuntimeError(_CHANGED.format(path))
+            raise RuntimeError(module_changed(path))
         return earlier or present
 
     def _as_sent(self, path: str) -> Source | None:
         """None unless the job's client has read this very file."""
         if not self._sources:
             return None
-        from slackwater.system.disks import disk_of  # few processes need it
-
         sent = self._sources.get(path) or self._sources.get(os.path.realpath(path))
-        return sent if sent and sent.disk == disk_of(sent.real_path) != 0 else None
+        return sent if sent and sent.disk == _disk_of(sent.real_path) != 0 else None
 
     def _earlier(self, path: str, status: os.stat_result, changed: int) -> bytes | None:
         """None if the task is to run the file. Or else its version at the submission, if known."""
@@ -358,30 +319,28 @@ class OnDisk:
 
     def _may_be_mixed(self, path: str, source: bytes) -> bool:
         """For a file that is newer than its task. The job may have begun with another version of
-        it, or this task with that of another file."""
-        if self._copies.has_other_than(path, source, _wall_time(self._submitted)):
+        it, or of another file that was edited with it."""
+        then = _wall_time(self._submitted)
+        if self._copies.has_other_than(path, source, then) or self._copies.has_edit_since(then):
             return True
-        others = ((at, each) for at, each in self._own.items() if at != path)
-        return any(xxh3_64_intdigest(read(at)) != each.digest for at, each in others)
+        known = {at: each.digest for at, each in self._own.items()}
+        known |= {at: each.digest for at, each in self._sources.items() if self._as_sent(at)}
+        return any(_is_edited(at, digest) for at, digest in known.items() if at != path)
 
 
-def _is_on_import_path(path: str) -> bool:
-    return _root_of(path) in map(os.path.realpath, sys.path)
+def _is_edited(path: str, digest: int) -> bool:
+    status = status_of(path)
+    return not (status and is_tasks_work(path, status)) and xxh3_64_intdigest(read(path)) != digest
 
 
-def _root_of(path: str) -> str:
-    """The nearest folder above it that is no package."""
-    above = folders_above(os.path.realpath(path))
-    return next((each for each in above if not os.path.exists(f"{each}/__init__.py")), "/")
+def _disk_of(path: str) -> int:
+    from slackwater.system.disks import disk_of  # few processes need it
+
+    return disk_of(path)
 
 
 def _time_of(folder: str) -> int:
     return status.st_mtime_ns if (status := status_of(folder)) else 0
-
-
-def _file_of(module: object) -> str:
-    """Loads no lazy one."""
-    return str(vars(module).get("__file__") or "") if type(module) is ModuleType else ""
 
 
 def _is_import(loader: Any) -> bool:

@@ -27,6 +27,7 @@ from slackwater.core.scheduler.tasks.saving import Saving
 from slackwater.core.scheduler.tasks.second_runs import SecondRuns
 from slackwater.core.scheduler.tasks.transitions import Transitions
 from slackwater.core.scheduler.tasks.undoing import Undoing
+from slackwater.core.scheduler.tasks.versions import mixture
 from slackwater.core.state.attempts import NOTING, ON_SENDING, SENT
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
@@ -220,6 +221,10 @@ class Outcomes:
                 self._lifecycle.requeue(task)
                 return False
         if done.drew and (failure := self._draws.note(task, done.drew)) is not None:
+            self._lifecycle.fail(task, failure)
+            return False
+        is_judged = (done.imported or task.group.job.mixed) and not task.result.checksum
+        if is_judged and (failure := mixture(task.group.job, done.imported or [])) is not None:
             self._lifecycle.fail(task, failure)
             return False
         self._learn(task, worker, done)

@@ -1,0 +1,54 @@
+# What a job has imported
+
+## The problem
+
+A [job's edition](a-job-carries-its-modules.md) was found by a regular expression over sources and a
+scan of bytecode, up to 400 files. `restart` took the same names to say whose a module was. Each was a
+guess, and each repair of one gave another wrong answer. A module that the search missed could run in
+two versions in one job.
+
+## The rule
+
+Only real imports count.
+
+- The client lists the user's own modules in its `sys.modules`, once a pickle has named one.
+- For any other file, a task's result says which version its process has, and whether that is newer
+  than the job. The scheduler fails a job that has two versions of a module, if either is newer than
+  the job, or if a graph has read both from one file. Machines may still differ from the start.
+
+| Option | Outcome |
+|---|---|
+| Reports alone, with no edition | A worker dates a submission late, so an edit just after it would reach the job again. A late worker could only fail |
+| Fail on any file that is newer than its job | [It fails sound jobs](bugs/first-import-runs-a-later-edit.md) |
+| Send the source of all that the client has imported | That sends a script's `secrets.py` to the cluster. Only named packages' source goes, and the rest as digests |
+| Send every file in the named folders | A `stat` of each in every `submit`. A worker copies those folders once instead, so a function's own `import` still gets the job's version |
+| Tell the client what tasks have imported | Exact from the second job on, but every client would soon have a kit |
+| A report with every result | About 100 bytes a module. A process tells each group once a second, so a clash fails the rest of the job |
+
+## After `restart`
+
+If any of set-up's modules has been edited, all of them leave `sys.modules` for that client's tasks
+and calls, which import them afresh. What a call has imported then stays in the parent, and the rest
+are put back. Another session loses a module only if that was there at its last call, and is told
+only if its task imports it. So is a job that was under way.
+
+Keeping a whole generation of modules for each restart would fail nobody. But a worker does not know
+when a client has closed, so each run of a script would leave a copy of its model in the parent.
+
+## Costs
+
+The submitting thread's processor time for a call of `submit`, over 1,000 calls, one run each:
+
+| The function | With the search | Now |
+|---|---|---|
+| `abs` | 131 us | 132 us |
+| Is in a package of 2 files | 150 us | 149 us |
+| Is in a package of 300 files | 692 us | 709 us |
+| Is in a package of 1,500 files | 918 us | 2,833 us, with all of them listed |
+
+So a client that has imported over 400 lists only the named ones, and leaves the rest to the reports.
+
+A script's function that imports a module in its body no longer gives its job an edition. An edit
+within 0.2 s of such a submission can fail that job, and its processes look at their files for each
+submission. An edit of a module outside the named packages fails a job whose worker has no copy.
+`Done` has one more field, and a stored failure one more cause.

@@ -1,0 +1,59 @@
+"""The scheduler compares the modules that a job's tasks have imported from their own disks."""
+
+from types import SimpleNamespace
+
+import dask
+import pytest
+
+from slackwater import Event
+from slackwater.core.scheduler.tasks.versions import mixture
+from slackwater.protocol.kits import Imported
+
+from .test_old_answers import idle, is_told  # noqa: F401
+
+
+def rates(disk, digest, is_late=False):
+    return [Imported("rates", "/code/rates.py", disk, digest, is_late)]
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "steps", "is_mixed"),
+    [
+        pytest.param(rates(1, 1), rates(2, 2, True), 0, True, id="deployed meanwhile"),
+        pytest.param(rates(1, 2, True), rates(2, 1), 0, True, id="the edit is heard first"),
+        pytest.param(rates(1, 1), rates(2, 1, True), 9, False, id="deployed unchanged"),
+        pytest.param(rates(1, 1), rates(2, 2), 9, False, id="each machine's settings"),
+        pytest.param(rates(1, 1), rates(1, 2), 9, True, id="one worker dates a graph late"),
+        pytest.param(rates(1, 1), rates(1, 2), 0, False, id="edited between calls of submit"),
+    ],
+)
+def test_two_versions_clash_only_if_an_edit_has_reached_their_job(first, second, steps, is_mixed):
+    job = SimpleNamespace(imported={}, mixed="", declared=steps)
+    assert mixture(job, first) is None
+    assert (mixture(job, second) is not None) == (mixture(job, []) is not None) == is_mixed
+
+
+@pytest.mark.parametrize("rate", [1, 22])
+def test_a_worker_that_first_imports_a_module_after_a_deployment_mixes_no_job(idle, rate):  # noqa: F811
+    def read(name, *_):
+        return __import__(name).RATE
+
+    def pause(_):
+        Event("imported").set()
+        Event("deployed").wait()
+
+    (path := idle.modules / "old_rates.py").write_text("RATE = 1")
+    idle.client = client = idle.fleet.start(2, cap="1GiB", slots=1)
+    with dask.annotate(workers="w0"):
+        first = dask.delayed(read)("old_rates")
+        paused = dask.delayed(pause)(first)
+    with dask.annotate(workers="w1"):
+        second = dask.delayed(read)("old_rates", paused)
+    job = client.compute(dask.delayed(list)([first, second]), optimize_graph=False)
+    Event("imported", client).wait()
+    path.write_text(f"RATE = {rate}")
+    Event("deployed", client).set()
+    if rate == 1:
+        assert job.result() == [1, 1]
+    else:
+        assert is_told(job) and str(path) in str(job.exception())
