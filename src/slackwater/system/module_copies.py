@@ -8,8 +8,8 @@ from __future__ import annotations
 import os
 import sys
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -33,6 +33,7 @@ MARK, MILLISECOND = 577_219, 10**6
 # In a task process:
 running: dict[str, int] = {}  # the digest of each of the user's own modules, by its path
 edition = b""  # that of its task's job
+pid = 0  # its own, which a task's forks do not have
 uploads: tuple[str, ...] = ()  # the worker's folder for those
 
 Versions = tuple[tuple[str, int], ...]  # paths, each with the time of its last change
@@ -49,6 +50,20 @@ class Loaded(NamedTuple):
     is_tasks_work: bool
 
 
+@contextmanager
+def _on_spill_disk() -> Iterator[None]:
+    """Lets the worker see a task process wait for a disk that hangs, and move its task."""
+    page = writes.page if os.getpid() == pid else None
+    if page is None or page.disk_calls % 2:
+        yield
+        return
+    page.disk_calls += 1
+    try:
+        yield
+    finally:
+        page.disk_calls += 1
+
+
 class Copies:
     """Each path has a folder, in which a copy is named by its change and dated by its last sight.
 
@@ -59,6 +74,7 @@ class Copies:
         self._folder = os.path.join(uploads, "imported")
         self._listed: tuple[Versions, str] = (), ""
 
+    @_on_spill_disk()
     def add(self, path: str, changed: int, source: bytes, now: int) -> None:
         if not os.path.islink(link := f"{self._folder_of(path)}/file"):
             with suppress(OSError):
@@ -75,6 +91,7 @@ class Copies:
                 if not self.has(path) and (version := _read_version(path)):
                     self.add(path, *version, now)
 
+    @_on_spill_disk()
     def note_current(self, versions: Versions, now: int) -> None:
         if versions != self._listed[0]:
             text = os.fsencode("\0".join(self._copy_of(*each) for each in versions))
@@ -102,6 +119,7 @@ class Copies:
             self.note_current(tuple(current), now)
             rest = max(LEAST_REST_SECONDS, REST_A_SECOND * (time.thread_time() - began))
 
+    @_on_spill_disk()
     def as_of(self, path: str, then: int) -> bytes:
         """Empty unless some version was there before that time, and was seen again after it."""
         with suppress(OSError, IndexError):
@@ -150,6 +168,7 @@ class Copies:
     def _copy_of(self, path: str, changed: int) -> str:
         return f"{self._folder_of(path)}/{changed}"
 
+    @_on_spill_disk()
     def _changes(self, path: str) -> list[int]:
         with suppress(OSError):
             return sorted(map(int, filter(str.isdecimal, os.listdir(self._folder_of(path)))))

@@ -50,6 +50,7 @@ class OnDisk:
         """`folder` has the worker's uploads."""
         self.on_import: Callable[[str], object] = str  # is told each top-level name
         module_copies.uploads = os.path.abspath(folder), os.path.realpath(folder)
+        module_copies.pid = os.getpid()
         self._copies = Copies(os.path.abspath(folder))
         self._sources: dict[str, Source] = {}  # of the edition, by either of their paths
         self._restart = 0  # the task's client's latest
@@ -71,7 +72,7 @@ class OnDisk:
     def after_fork(self) -> None:
         """A new fork would have the same."""
         self._own, self._roots, self._since, self._until = {}, {}, -inf, inf
-        self._reported = {}
+        self._reported, module_copies.pid = {}, os.getpid()
         if self._restarts:
             self._restarts.after_fork()
 
@@ -99,7 +100,9 @@ class OnDisk:
 
     def _has_versions_of(self, submitted: float) -> bool:
         roots = self._roots and {each: _time_of(each) for each in self._roots}
-        if self._since <= submitted <= self._until and roots == self._roots:
+        is_known = self._since <= submitted <= self._until
+        if is_known and (roots == self._roots or not self._has_rewritten()):
+            self._roots = roots
             return True
         if roots != self._roots:
             self._agreed.clear()
@@ -129,6 +132,11 @@ class OnDisk:
                 self._own[path] = loaded._replace(version=version_of(status), changed=changed)
         self._copies.note_current(tuple(current), now)
         return True
+
+    def _has_rewritten(self) -> bool:
+        """Whether some task has written one of its modules since it was imported."""
+        files = ((status_of(path), each.version) for path, each in self._own.items())
+        return any(now and is_marked(now) and version_of(now) != was for now, was in files)
 
     def follow_restart(self, has_plugins: bool) -> str:
         """Comes before each task. Says why it can't run."""
