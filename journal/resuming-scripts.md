@@ -16,9 +16,9 @@ A later run has one of three outcomes.
 
 | Outcome | When |
 |---|---|
-| It resumes, and ends as a run that was never lost | It does what the earlier run did. Tasks match by calls, arguments, inputs and the script's own set-up. Files' versions, modules and others' uploads don't count |
-| It starts over, and takes nothing | The script itself changes something that its tasks have changed, in any run. Or it does something new while a side effect of the earlier run is unclaimed |
-| It fails | It would start over, but a `once` task may have begun. Or a task has added to something that the script does not clear. Requests, programs and queues can't be cleared |
+| It resumes, and ends as a run that was never lost | It does what the earlier run did, to the last side effect. Tasks match by calls, arguments, inputs and the script's own set-up. Files' versions, modules and others' uploads don't count |
+| It starts over, and takes nothing | The script itself changes something that its tasks have changed, in any run. Or it reads that, does something new or ends, while a side effect of the earlier run is unclaimed |
+| It fails | It would start over, but a `once` task may have begun. Or something would be left of its tasks' changes. Requests, programs and queues can't be cleared |
 
 "Something new" is a task that the earlier run did not have, or a file that the script has written
 with other bytes. With no side effect unclaimed, that only ends the resuming. The tasks that were
@@ -30,16 +30,25 @@ on the scheduler's disk before it goes ahead. While tasks are running, the chang
 stored instead, and is judged between runs. A run that is still resuming is killed before the change,
 and the next begins without using up a restart.
 
-Each task also lists what it adds to: a file that it appends to, or reads and rewrites, and a table.
-Each run lists what it clears, before each submission, since the next is ended at its first clearing
-and can't show the others. A file counts only if it was there, as a header is often written only if
-it is missing, and not if it is rewritten after the tasks, which may keep their rows.
+Each task also lists every change that it leaves: a file that it made, changed or removed, an object, a
+table, a variable. If the script clears all of those, a new run finds nothing of the lost one, so it is a run
+from the start whatever the tasks do. That needs no knowledge of what they read, or of how they name files.
 
-A file that a task has named with one of its own random draws counts as an addition. A script that
-removes one of those is taken to remove them all, since it is ended at the first.
+Each run lists what it clears, before each submission. A clearing counts if it came before any task changed
+the thing, or if it came afterwards and the thing was seen to be gone. To empty a file counts only if it was
+there, as a header is often written only if it is missing.
 
-Set-up runs on the workers, out of the driver's reach. If the script could not start over, its set-up
-takes along the digests of what the tasks changed, and the gate refuses it those files.
+The first run may have had nothing to remove. So a run that must give up resuming goes on as a *rehearsal*:
+its removals are noted and left out, its output is dropped, and it ends at any other change, or 10 s after
+the last removal. A refusal thus leaves every file in place. All this is still a forecast, as a script may
+clear only under some condition. So a run that has started over is checked once more at its end.
+
+Reads come from the gate, so a program's and a native library's count. `sqlite3` reports through its
+authorizer, since opening a database reads no row. psycopg2's answers are compared with the earlier
+run's, so a script may read its settings from the server that its tasks write to.
+
+Set-up runs on the workers, out of the driver's reach. It takes along the digests of what the tasks changed,
+is refused those, and answers its own programs as the driver would.
 
 Three things that differ between runs by no fault of the script are made the same: the cluster's size,
 the order in which `as_completed` gives futures, and fsspec's tokens. Those hold the process's id, and
@@ -55,6 +64,9 @@ Dask's names seed its sorts, so no `set_index` of what `read_parquet` read from 
 | Start over in place, if nothing has been taken yet | Not built. It saves one start of Python, and needs a second path that races with the script's threads |
 | Take one plain clearing for the script's word | Built first. A test doubled rows with a `DROP` of another table, and with any write to SQLite |
 | Start over, and check the clearings only when the adder is submitted | Not built. It would refuse less often, but after the script had cleared some of the rows |
+| Refuse only what looks like an addition: an append, a file that was read and rewritten, a name with a random draw in it | Built, and extended twice. It missed names made of the time, an update by way of a backup, and one that two tasks share. Deleted, with its hook on `getrandom` |
+| Let a file pass that a task has replaced whole | Not exact: another task may have read it first, and a repeat may choose another |
+| Judge every listing of a folder that tasks have added to | Not built. It would refuse a night that writes beside its inputs |
 | Always fail when a run differs | Simplest, but a script with the time in its arguments could never restart after a write |
 
 Eighty random scripts of tasks' and scripts' writes, appends, copies, moves and removals, each lost
@@ -65,21 +77,19 @@ takes 121 runs.
 
 - The script's first write to each file, after each submission, waits for its driver. Files that it
   writes are read once more, for their digests.
-- A script that submits other work the second time fails if a task had added rows. That includes
-  one with an actor, one whose tasks use `__file__`, `to_parquet(append=True)` once files have been
-  added, and a loop over `wait(return_when="FIRST_COMPLETED")` that submits writers in another order.
+- A script that submits other work the second time fails unless it clears all that its tasks changed.
+  That includes one with an actor, one whose tasks use `__file__`, one that skips what is done, and a loop
+  over `wait(return_when="FIRST_COMPLETED")` that submits writers in another order.
 - A script is refused, with its data intact, if it clears with `DELETE ... WHERE` or inside SQLite,
   or if it has to empty two files that were new in its first run. So is one that clears anything
   while its tasks start programs, or that only reads a server over a bare socket, as they do.
-- A clearing that the first run made only under some condition is taken to come again.
+- A writer's report is about twice as long, some 150 bytes for a file.
 - Each submission waits for the driver, and so does each listing of a folder. A task parses each of
   its statements, and asks PostgreSQL once for the volatile functions if a query has a call.
 - A script that reads a file before the tasks that change it can't resume, even if it only prints
-  what it read. A resumed run has an audit hook, and asks once a submission about what it has read.
-- Set-up that removes files is refused if its first run had none to remove, and tasks added to them.
-- Still open: [set-up that clears a table](bugs/set-up-clears-a-table-before-it-is-judged.md),
-  [names made of the time](bugs/starting-over-repeats-a-random-name.md),
-  [counts in a table](bugs/resumed-script-counts-what-is-left.md) and
+  what it read. That includes an update in place by Dask. Until a resumed run has caught up, each file
+  that it opens waits for the driver. psycopg2's answers of up to 100,000 rows are decoded twice.
+- Still open: [counts of files](bugs/resumed-script-counts-what-is-left.md) and
   [a script that had ended](bugs/ended-script-runs-again.md).
-- Stored: `Submit.notes` and `Submit.dropped`, and six fields of a script's row. Older rows need no
+- Stored: `Submit.notes` and `Submit.dropped`, and seven fields of a script's row. Older rows need no
   conversion.

@@ -1,4 +1,4 @@
-"""A script starts over only if it clears all that its tasks have added to."""
+"""A script starts over only if it clears all that its tasks have changed."""
 
 import os
 import sqlite3
@@ -7,13 +7,15 @@ from contextlib import closing
 
 import pytest
 
-from .test_restarts import STARTS_OVER, night, shared_fleet  # noqa: F401
+from .test_restarts import STARTS_OVER, UNCLEARED, night, shared_fleet  # noqa: F401
 
-UNCLEARED = "was not seen to clear"
 WRITERS = {
     "append": "append(FOLDER / 'ledger', 'row')",
     "at the end": "file = open(FOLDER / 'ledger', 'r+'); file.read(); print('row', file=file)",
     "rewritten": "(FOLDER / 'ledger').write_text((FOLDER / 'ledger').read_text() + 'row')",
+    "written afresh": "(FOLDER / 'ledger').write_text('head row')",
+    "by way of a backup": "old = (FOLDER / 'ledger').replace(FOLDER / 'old').read_text(); "
+    "(FOLDER / 'ledger').write_text(old + 'row')",
     "left open": "os.write(os.open(FOLDER / 'ledger', os.O_WRONLY | os.O_APPEND), b'row')",
 }
 
@@ -39,7 +41,7 @@ def test_one_clearing_is_no_cause_to_repeat_another_append(night, tmp_path, writ
 
 
 def test_it_starts_over_if_it_clears_them_all(night, tmp_path):  # noqa: F811
-    for name in "emptied", "removed", "replaced":
+    for name in "emptied", "removed":
         (tmp_path / name).write_text("old ")
     paths = [tmp_path / each for each in ("out/a", "out/b", "emptied", "removed")]
     night(
@@ -47,7 +49,6 @@ def test_it_starts_over_if_it_clears_them_all(night, tmp_path):  # noqa: F811
         def write():
             logging = __import__("logging")
             logging.FileHandler(FOLDER / "log").emit(logging.makeLogRecord(dict(msg="line")))
-            (FOLDER / "replaced").write_text("row ")
             for path in {list(map(str, paths))}:
                 append(path, "row")
 
@@ -118,7 +119,7 @@ def test_files_behind_a_link_that_it_repoints_are_written_again(night, tmp_path,
         else:
             (FOLDER / f"next{{RUN}}").symlink_to(str(RUN))
             (FOLDER / f"next{{RUN}}").replace(FOLDER / "current")
-        client.submit((FOLDER / "current" / "part").write_text, "row").result()
+        repeatable((FOLDER / "current" / "part").write_text, "row")
         lose()
         """,
         says=STARTS_OVER,
@@ -190,7 +191,10 @@ STATEMENTS = {
     "some cleared": ("delete from rows where a = 2", INSERT, UNCLEARED),
     "script's function": ("select clear()", INSERT, UNCLEARED),
     "task's function": ("truncate rows", "select add()", UNCLEARED),
-    "only read": ("select count(*) from rows", INSERT, ""),
+    "another read": ("select count(*) from other", INSERT, ""),
+    "read": ("select count(*) from rows", INSERT, UNCLEARED),
+    "made if missing": ("create table if not exists rows (a int)", INSERT, ""),
+    "task's own table": ("truncate rows", f"{INSERT}; create table new as table rows", UNCLEARED),
 }
 
 

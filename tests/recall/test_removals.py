@@ -4,7 +4,7 @@ import socket
 
 import pytest
 
-from .test_restarts import STARTS_OVER, night, shared_fleet  # noqa: F401
+from .test_restarts import STARTS_OVER, UNCLEARED, night, shared_fleet  # noqa: F401
 
 
 def test_files_that_go_just_before_the_loss_are_written_again(night, tmp_path):  # noqa: F811
@@ -71,8 +71,8 @@ def test_a_removal_is_on_record_before_it_happens(night, removal):  # noqa: F811
             slackwater.system.writes.note_changed(f"lake/{{name}}")  # as an upload does
             return FOLDER / "out" / name
 
-        client.submit(write, "first").result()
-        part = client.submit(write, "second").result()
+        repeatable(write, "first")
+        part = repeatable(write, "second")
         if RUN == 1:
             {removal}
         lose()
@@ -98,9 +98,10 @@ def test_so_is_that_of_its_own_file_which_a_task_has_filled(night, tmp_path):  #
         (FOLDER / "draft").replace(FOLDER / "result")
         lose()
         """,
-        says=STARTS_OVER,
+        status=125,
+        says=UNCLEARED,
     )
-    assert (tmp_path / "result").read_text() == "row "
+    assert (tmp_path / "result").read_text() == "head row "
 
 
 UNCLEAR = {
@@ -135,7 +136,7 @@ def test_a_change_that_may_clear_nothing_is_no_cause_to_add_rows_again(night, ch
         lose()
         """,
         status=125,
-        says="the rows or requests of the task write",
+        says="repeat the task write",
     )
     assert runs == ["write"]
 
@@ -177,6 +178,6 @@ def test_a_table_that_the_script_clears_over_a_bare_socket_is_never_left_empty(n
             lose()
             """,
             status=125,
-            says="the rows or requests of the task send",
+            says="repeat the task send",
         )
     assert runs == ["clear", "fill"]

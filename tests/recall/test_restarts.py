@@ -7,7 +7,7 @@ from contextlib import closing
 
 import pytest
 
-STARTS_OVER = "it starts over"
+STARTS_OVER, UNCLEARED = "it starts over", "was not seen to clear"
 PREAMBLE = """
 import contextlib, dataclasses, os, pathlib, shutil, signal, sys
 import dask, slackwater
@@ -23,6 +23,10 @@ def ran(name, pipe=str(FOLDER / "runs")):
 def append(path, row):
     with open(path, "a") as file:
         file.write(f"{row} ")
+
+def repeatable(*call):
+    with dask.annotate(repeatable=True):
+        return client.submit(*call).result()
 
 def lose(run=1):
     if RUN == run:
@@ -191,7 +195,7 @@ def test_an_input_that_the_script_has_changed_makes_it_start_over(night, tmp_pat
         f"""
         with open(FOLDER / "input", "{mode}") as file:
             file.write("first" if RUN == 1 else "later")
-        client.submit(shutil.copy, FOLDER / "input", FOLDER / "copy").result()
+        repeatable(shutil.copy, FOLDER / "input", FOLDER / "copy")
         lose()
         """,
         says=STARTS_OVER,
@@ -202,10 +206,10 @@ def test_an_input_that_the_script_has_changed_makes_it_start_over(night, tmp_pat
 def test_so_does_its_own_copy_of_a_file_that_a_later_task_has_replaced(night, tmp_path):
     night(
         """
-        client.submit((FOLDER / "file").write_text, "first").result()
+        repeatable((FOLDER / "file").write_text, "first")
         shutil.copy(FOLDER / "file", FOLDER / "copy")
-        client.submit((FOLDER / "file").rename, FOLDER / "old").result()
-        client.submit(shutil.move, shutil.copy(__file__, FOLDER / "new"), FOLDER / "file").result()
+        repeatable((FOLDER / "file").rename, FOLDER / "old")
+        repeatable(shutil.move, shutil.copy(__file__, FOLDER / "new"), FOLDER / "file")
         lose()
         """,
         says=STARTS_OVER,
@@ -283,8 +287,8 @@ lose()
 @pytest.mark.parametrize(
     ("before", "after", "says"),
     [
-        ("(FOLDER / 'settings').write_text(str(RUN))", "", "the task mail"),
-        ("client.submit(append, FOLDER / 'log', RUN).result()", "", "nor start over"),
+        ("(FOLDER / 'settings').write_text(str(RUN))", "", "it has changed"),
+        ("client.submit(append, FOLDER / 'log', RUN).result()", "", "it submits append"),
         ("(FOLDER / 'mails').write_text('')", "", "`once` task mail"),
         ("", "(FOLDER / 'mails').rename(FOLDER / 'sent')", "`once` task mail"),
     ],
@@ -341,17 +345,22 @@ def test_a_plugin_that_clears_makes_the_script_start_over(night, tmp_path):
     assert (tmp_path / "rows").read_text() == "head row "
 
 
-def test_so_does_work_that_another_process_of_its_has_submitted(night, tmp_path):
+@pytest.mark.parametrize(("clearing", "says"), [("", UNCLEARED), ("rows.unlink()", STARTS_OVER)])
+def test_so_does_work_that_another_process_of_its_has_submitted(night, tmp_path, clearing, says):
+    (tmp_path / "rows").touch()
     night(
-        """
-        client.submit((FOLDER / "rows").write_text, "head ").result()
-        code = f"slackwater.Client().submit(os.system, 'printf row >> {FOLDER}/rows').result()"
-        __import__("subprocess").run([sys.executable, "-c", f"import os, slackwater; {code}"])
+        f"""
+        rows = FOLDER / "rows"
+        {clearing}
+        add = f"lambda: print('row', file=open('{{rows}}', 'a'), flush=True)"
+        code = f"import slackwater; slackwater.Client().submit({{add}}).result()"
+        __import__("subprocess").run([sys.executable, "-c", code])
         lose()
         """,
-        says=STARTS_OVER,
+        status=125 * (says == UNCLEARED),
+        says=says,
     )
-    assert (tmp_path / "rows").read_text() == "head row"
+    assert (tmp_path / "rows").read_text() == "row\n"
 
 
 def test_a_once_call_may_be_made_more_often_than_in_the_earlier_run(night, tmp_path):
@@ -378,7 +387,7 @@ def test_nothing_runs_again_for_a_file_that_is_rewritten_with_the_same_bytes(nig
     assert (tmp_path / "out").read_text() == "row "
 
 
-def test_nor_for_a_database_that_the_script_has_only_queried(night, tmp_path):
+def test_nor_for_a_database_whose_rows_the_script_has_not_read(night, tmp_path):
     with closing(sqlite3.connect(tmp_path / "db")) as database:
         database.executescript("pragma journal_mode = wal; create table t (a)")
     runs = night(
@@ -389,7 +398,8 @@ def test_nor_for_a_database_that_the_script_has_only_queried(night, tmp_path):
             ran("insert")
             sqlite3.connect(path).executescript("insert into t values (1)").connection.close()
 
-        (database := sqlite3.connect(FOLDER / "db")).execute("select * from t").fetchall()
+        (database := sqlite3.connect(FOLDER / "db")).execute("create table if not exists t (a)")
+        database.execute("select * from sqlite_master").fetchall()
         client.submit(insert, FOLDER / "db").result()
         database.close()
         lose()
@@ -455,7 +465,7 @@ def test_a_write_that_differs_is_made_afresh_unless_it_appends(night, tmp_path, 
         lose()
         """,
         status=125 * is_append,
-        says="has appended to" if is_append else STARTS_OVER,
+        says=UNCLEARED if is_append else STARTS_OVER,
     )
     assert len(os.listdir(tmp_path / "out")) == 1 + is_append
 

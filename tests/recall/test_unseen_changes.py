@@ -9,13 +9,15 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from .test_clearing import UNCLEARED, server  # noqa: F401
-from .test_restarts import STARTS_OVER, night, shared_fleet  # noqa: F401
+from .test_clearing import server  # noqa: F401
+from .test_restarts import STARTS_OVER, UNCLEARED, night, shared_fleet  # noqa: F401
 
 PLUGIN = "client.register_worker_callbacks(set_up); client.unregister_worker_plugin(name(client))"
 SET_UPS = {
     "run": ("client.run(set_up)", "rows.write_text('head ')"),
     "ignored": ("client.run(set_up, on_error='ignore')", "rows.write_text('head ')"),
+    "program": ("client.run(set_up)", "os.system(f'printf \"head \" > {rows}')"),
+    "program's removal": ("client.run(set_up)", "os.system(f'rm -f {rows}'); append(rows, 'head')"),
     "plugin": (PLUGIN, "rows.unlink(missing_ok=True); append(rows, 'head')"),
 }
 WITH_SET_UP = """
@@ -32,7 +34,7 @@ lose()
 
 @pytest.mark.parametrize("how", SET_UPS)
 def test_set_up_that_would_clear_is_refused_in_time(night, tmp_path, how):  # noqa: F811
-    night(WITH_SET_UP.format(*SET_UPS[how]), status=125, says=f"would clear {tmp_path}/rows")
+    night(WITH_SET_UP.format(*SET_UPS[how]), status=125, says=f"would change {tmp_path}/rows")
     assert (tmp_path / "rows").read_text() == "head row "
 
 
@@ -71,33 +73,24 @@ def test_a_script_may_read_what_its_finished_stages_wrote(night):  # noqa: F811
     assert runs == ["a", "b"]
 
 
-NAMED_AT_RANDOM = """
-(FOLDER / "parts").mkdir(exist_ok=True)
-{}
+NAMED_AFTER_THE_TIME = """
+import subprocess, time
+(parts := FOLDER / "parts").mkdir(exist_ok=True)
 (FOLDER / "total").write_text("")
+{}
 def write():
     (FOLDER / "total").write_text("1")
     for _ in range(2):
-        (part := FOLDER / "parts" / f"{{__import__('uuid').uuid4()}}.csv").write_text("row")
-        {}
+        (parts / f"{{time.time_ns()}}.csv").write_text("row")
 
 client.submit(write).result()
 lose()
 """
 
 
-@pytest.mark.parametrize(
-    ("clearing", "then", "says", "parts"),
-    [
-        ("", "", UNCLEARED, 2),
-        ("for each in (FOLDER / 'parts').iterdir(): each.unlink()", "", STARTS_OVER, 2),
-        ("", "part.replace(FOLDER / 'parts' / 'whole')", STARTS_OVER, 1),
-    ],
-    ids=["left", "cleared", "drafts"],
-)
-def test_a_file_with_a_random_name_is_written_once(night, tmp_path, clearing, then, says, parts):  # noqa: F811
-    night(NAMED_AT_RANDOM.format(clearing, then), status=125 * (says == UNCLEARED), says=says)
-    assert len(os.listdir(tmp_path / "parts")) == parts
+def test_files_that_it_does_not_clear_are_written_once(night, tmp_path):  # noqa: F811
+    night(NAMED_AFTER_THE_TIME.format(""), status=125, says=UNCLEARED)
+    assert len(os.listdir(tmp_path / "parts")) == 2
 
 
 @contextmanager

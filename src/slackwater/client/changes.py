@@ -1,8 +1,10 @@
 """Judges each change that a script makes by itself, before it happens.
 
-One that reaches what its tasks have written means that their work no longer stands. If this run is
-still taking that work over, it is ended there. Otherwise the change waits until the scheduler has
-recorded that the next run must start over. Whether it may depends on what the script clears.
+One that reaches what its tasks have written means that their work no longer stands. If this run has
+taken all that work over, the change waits until the scheduler has recorded that the next run must
+start over. Otherwise this run is ended, and the next may start over if the script clears all that
+its tasks have left. To find that out, the rest of the run is a *rehearsal*: its removals are noted
+and left out, and it ends at any other change.
 
 The driver does this on its own connection, so any thread or program of the script may be the one
 that waits, whatever locks it holds.
@@ -11,13 +13,15 @@ that waits, whatever locks it holds.
 from __future__ import annotations
 
 import os
+import select
 import socket
 import threading
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Iterator
 from concurrent.futures import CancelledError
-from contextlib import suppress
+from dataclasses import dataclass, field
 from pathlib import Path, PurePosixPath
-from typing import Any, Self
+from typing import Any, NoReturn, Self
 
 import msgspec
 
@@ -26,12 +30,10 @@ from slackwater.protocol import recall
 from slackwater.protocol import scripts as steps
 from slackwater.protocol.base import session_of
 from slackwater.protocol.changes import (
-    ANY_DRAWN,
     OBJECTS,
     SERVERS,
     addition,
     digests_in,
-    drawn,
     path_digest,
     reaches,
     taken_from,
@@ -40,156 +42,246 @@ from slackwater.protocol.changes import (
 from slackwater.system import changes as kinds
 from slackwater.system.writes import LOG_SUFFIXES
 
-MOST_ENTRY_BYTES = 1 << 16
-_ENDINGS = steps.StartOver, steps.CannotResume, CancelledError, ClusterError, OSError
+REHEARSAL_SECONDS = 10.0  # after its latest removal, as it may be waiting for a file to go
+_REHEARSED = {kinds.REMOVING, kinds.ABSENT, kinds.EMPTYING, kinds.READING, kinds.LISTING}
+_ENDINGS = steps.StartOver, CancelledError, ClusterError, OSError
 
 Ask = Callable[[steps.Step | recall.Step], Any]
 
 
+@dataclass
+class Rehearsal:
+    why: str
+    until: float = 0.0
+    left_out: set[str] = field(default_factory=set)
+
+
+class Digests:
+    """Of names for the scheduler. One in a folder that is listed needs no place of its own."""
+
+    def __init__(self) -> None:
+        self._known, self._untold = set[bytes](), b""
+
+    def add(self, name: str) -> None:
+        digests = list(map(path_digest, with_folders(os.fsencode(name))))
+        if len(self._untold) < steps.MOST_CHANGED and self._known.isdisjoint(digests):
+            self._known.add(digests[0])
+            self._untold += digests[0]
+
+    def take(self) -> bytes:
+        untold, self._untold = self._untold, b""
+        return untold
+
+
 class Changes:
-    def __init__(self, log: Path, key: int, runner: int, resumes: bool, ask: Ask) -> None:
+    def __init__(self, log: Path, key: int, runner: int, permit: steps.Permit, ask: Ask) -> None:
         self.verdict: BaseException | None = None  # that ends the run
+        self.rehearsal: Rehearsal | None = None
         self.script_pid = 0
         self.is_started = threading.Event()  # once that is known
+        self.is_resuming = permit.run > 1 and not permit.undone
         self._log, self._key, self._runner, self._ask = log, key, runner, ask
         self._home = os.path.realpath(log.parent) + "/"
-        self._is_resuming, self._is_undone = resumes, False
+        self._first_run, self._is_undone = permit.first_run, False
         self._sent: dict[int, int] = {}  # the last key of each session
-        self._wrote: set[bytes] | None = None if resumes else set()  # by its tasks, if known
+        self._wrote: set[bytes] | None = None if self.is_resuming else set()  # by tasks, if known
+        self._inherited: set[bytes] | None = None  # the same, as this run first found it
         self._is_busy = False  # so they may have written more
         self._stored: set[str] = set()  # paths that the scheduler will judge
         self._fresh: set[str] = set()  # those that it has made since its last submission
         self._clearing = ""
-        self._cleared: set[bytes] = set()
-        self._untold = b""  # of those
+        self._cleared, self._gone = Digests(), Digests()  # see `steps.Clearing`
+        self._going = list[str]()  # cleared after its tasks had changed them
 
     def __enter__(self) -> Self:
         self._log.touch()
-        self._inbox = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
-        folder = os.open(self._log.parent, os.O_PATH)
-        try:
-            self._inbox.bind(f"/proc/self/fd/{folder}/{self._log.name}.socket")  # or it is too long
-        finally:
-            os.close(folder)
-        self.has_verdict = os.eventfd(0)
-        threading.Thread(target=self._serve, name="slackwater-changes", daemon=True).start()
+        self._inbox = kinds.listening_at(str(self._log))
+        self.has_verdict, self._is_listening = os.eventfd(0), True
+        self._server = threading.Thread(target=self._serve, name="slackwater-changes", daemon=True)
+        self._server.start()
         return self
 
     def __exit__(self, *_: object) -> None:
-        self.is_started.set()
-        self._inbox.shutdown(socket.SHUT_RD)
+        self._stop_listening()
+
+    def _stop_listening(self) -> None:
+        if self._is_listening:
+            self._is_listening = False
+            self.is_started.set()
+            self._inbox.shutdown(socket.SHUT_RD)
+
+    def judge_end(self, code: int) -> None:
+        """Raises unless this was a whole run: one that has resumed, or has started over."""
+        self._stop_listening()
+        self._server.join()
+        if self.verdict:
+            raise self.verdict
+        if self.rehearsal:
+            self._start_over(self.rehearsal.why)
+        if not code and self.is_resuming and self._written():
+            self._start_over("it has ended before it came to all its tasks that had side effects")
+        if not code and self._first_run > 1:
+            self._tell_cleared()
+            if name := self._ask(steps.Leftover(self._key, self._runner, self._first_run)):
+                raise steps.CannotResume(
+                    f"it has started over and ended, but has not cleared what the task {name} had "
+                    "left, as its earlier run would have. Check its output, which may mix the two"
+                )
 
     def _serve(self) -> None:
         """Once there is a verdict, whoever asks is left to wait until it is killed."""
         unanswered = list[int]()
         self.is_started.wait()
-        while (message := socket.recv_fds(self._inbox, MOST_ENTRY_BYTES, 1))[0]:
-            entry, replies, *_ = message
+        for kind, text, replies in self._entries():
             try:
-                if self.verdict is None:
-                    self._hear(entry[0], os.fsdecode(entry[1:]))
+                is_yes = self.verdict is None and self._hear(kind, text)
             except _ENDINGS as verdict:
-                self.verdict = verdict
+                self.verdict, is_yes = verdict, False
                 os.eventfd_write(self.has_verdict, 1)
             unanswered += replies
             while unanswered and self.verdict is None:
-                with suppress(OSError), open(unanswered.pop(), "wb", 0) as pipe:
-                    pipe.write(b"y")
+                kinds.answer(unanswered.pop(), is_yes)
         self._inbox.close()
         for each in (*unanswered, self.has_verdict):
             os.close(each)
 
-    def _hear(self, kind: int, text: str) -> None:
+    def _entries(self) -> Iterator[tuple[int, str, list[int]]]:
+        for entry in kinds.entries_at(self._inbox):
+            yield entry
+            if self.rehearsal and self.verdict is None:
+                left = self.rehearsal.until - time.monotonic()
+                if left < 0 or not select.select([self._inbox], [], [], left)[0]:
+                    yield kinds.START_OVER, self.rehearsal.why, []
+
+    def _hear(self, kind: int, text: str) -> bool:
+        """Returns the answer."""
+        is_own_connection = kind == kinds.CONNECTING and int(text) == self.script_pid
+        if is_own_connection or text.startswith(self._home):
+            return True
+        if self.rehearsal and kind not in _REHEARSED:
+            self._start_over(self.rehearsal.why)
         if kind == kinds.START_OVER:
-            raise steps.StartOver(_printable(text))
-        if kind == kinds.GIVE_UP:
-            raise steps.CannotResume(_printable(text))
-        if kind == kinds.SUBMITTED:
+            self._start_over(_printable(text))
+        elif kind == kinds.READING:
+            return self._reading(text)
+        elif kind == kinds.SUBMITTED:
             session = session_of(key := int(text))
             self._sent[session], self._wrote = max(key, self._sent.get(session, 0)), None
             self._fresh.clear()
         elif kind == kinds.CAUGHT_UP:
-            self._is_resuming = False
+            self.is_resuming = False
         elif kind == kinds.CLEARING:
             self._clearing = text and text.rstrip("/") + "/"
         elif kind == kinds.LISTING:
             self._listing(os.path.realpath(text))
         elif kind == kinds.SUBMITTING:
+            for name in filter(_is_gone, self._going):
+                self._gone.add(name)
+            self._going.clear()
             self._tell_cleared()
         elif kind == kinds.ADDING:
             self._tell_cleared(addition(os.fsencode(text)))
-        elif kind == kinds.EMPTYING:
-            self._emptying(text)
+        elif kind in (kinds.EMPTYING, kinds.ABSENT):
+            # A new file may be made only if it is missing.
+            if kind == kinds.ABSENT or text[:1] != "/" or text[-1] == "/" or os.path.exists(text):
+                self._note_cleared(text)
         elif kind == kinds.CONNECTING:
-            for name in (SERVERS, OBJECTS) if int(text) != self.script_pid else ():
+            for name in SERVERS, OBJECTS:
                 self._change(kinds.UNCLEAR, name)
         elif kind == kinds.BLIND:
             if not os.path.basename(text).startswith("ldconfig"):  # as `find_library` asks
                 self._change(kinds.UNCLEAR, "")
-        elif not text.startswith(self._home):
+        else:
             self._change(kind, text)
+        return not (self.rehearsal and kind == kinds.REMOVING)
+
+    def _start_over(self, why: str) -> NoReturn:
+        self._tell_cleared()
+        raise steps.StartOver(why)
+
+    def _reading(self, name: str) -> bool:
+        """The script's client knows whether it has come to the tasks that changed this. A database
+        stands for its log."""
+        if not self.is_resuming or self.rehearsal:
+            return False
+        if self._inherited is None:
+            self._inherited = self._written()
+        name = os.path.realpath(name) if name.startswith("/") else name
+        if path_digest(os.fsencode(name)) in self._inherited and not name.endswith(LOG_SUFFIXES):
+            kinds.log_write(str(self._log), kinds.READING, name)
+        return bool(self._inherited)
 
     def _listing(self, folder: str) -> None:
         """It would submit only what is left to do, and be given the tasks that did the rest."""
-        if self._is_resuming and path_digest(taken_from(os.fsencode(folder))) in self._written():
-            raise steps.StartOver(f"it lists {_printable(folder)}, where its tasks removed files")
+        if self.is_resuming and path_digest(taken_from(os.fsencode(folder))) in self._written():
+            self._rehearse(f"it lists {_printable(folder)}, where its tasks removed files")
 
-    def _emptying(self, name: str) -> None:
-        """A new file may be made only if it is missing, and one that is rewritten after its tasks
-        have added to it may keep their rows."""
-        is_file = name.startswith("/") and not name.endswith("/")
-        if name.startswith(self._home) or (is_file and not os.path.exists(name)):
-            return
-        if self._is_resuming or path_digest(os.fsencode(name)) not in self._written():
-            self._note_cleared(name)
+    def _rehearse(self, why: str) -> Rehearsal:
+        self.rehearsal = self.rehearsal or Rehearsal(why, time.monotonic() + REHEARSAL_SECONDS)
+        return self.rehearsal
 
     def _note_cleared(self, name: str) -> None:
-        digests = list(map(path_digest, with_folders(os.fsencode(name))))
-        has_room = len(self._cleared) * len(digests[0]) < steps.MOST_CHANGED
-        if has_room and self._cleared.isdisjoint(digests):
-            self._cleared.add(digests[0])
-            self._untold += digests[0]
+        """A new run would come too late to what this one clears after its tasks have changed it."""
+        if self._is_busy and not self._is_settled(name):
+            self._wrote = None
+        if path_digest(os.fsencode(name)) not in self._written():
+            self._cleared.add(name)
+            if not self.rehearsal:
+                self._gone.add(name)
+        elif self.is_resuming:
+            self._cleared.add(name)
+        elif name.startswith("/") and not self._is_busy:
+            self._going.append(name)
 
     def _tell_cleared(self, added: bytes = b"") -> None:
-        if self._untold or added:
-            self._ask(steps.Clearing(self._key, self._runner, self._untold, added))
-            self._untold = b""
+        cleared, gone, self._gone = self._cleared.take(), self._gone.take(), Digests()
+        if cleared or added or gone:
+            self._ask(steps.Clearing(self._key, self._runner, cleared, added, gone))
 
     def _change(self, kind: int, path: str) -> None:
         """A database's log stands for the database. Even its readers make and remove that."""
+        is_removal = kind in (kinds.REMOVED, kinds.REMOVING)
         if suffix := next(filter(path.endswith, LOG_SUFFIXES), ""):
-            if kind in (kinds.NEW, kinds.REMOVED):
+            if is_removal or kind == kinds.NEW:
                 return
             path = path.removesuffix(suffix)
         if path.startswith("/") and os.path.islink(path):  # tasks list where it has led them
             target = os.path.realpath(path)
             if not os.path.islink(target):  # as in a loop
                 self._change(kinds.UNCLEAR, target + "/" * os.path.isdir(target))
-        if kind == kinds.REMOVED and path.startswith("/"):
-            self._note_cleared(path := path + "/" * os.path.isdir(path))
-        if kind == kinds.REMOVED and path_digest(drawn(os.fsencode(path))) in self._written():
-            self._note_cleared(os.fsdecode(ANY_DRAWN))
+        if is_removal:
+            is_folder = path.startswith("/") and os.path.isdir(path) and not os.path.islink(path)
+            self._note_cleared(path := path.rstrip("/") + "/" if is_folder else path)
+        elif kind == kinds.NEW and self._first_run > 1:
+            self._gone.add(path)
         if self._is_undone:
-            self._tell_cleared()
             return
         names = path, *map(str, PurePosixPath(path).parents)  # a task may have moved one of those
         digests = [path_digest(os.fsencode(each)) for each in names]
         if self._is_busy and kind != kinds.NEW and not self._is_settled(path):
             self._wrote = None
-        if reaches(digests, self._written()):
-            why = f"it may change {_printable(path) or 'anything'}, as its tasks may have"
-            self._tell_cleared()
-            self._ask(steps.Undone(self._key, self._runner, why))
-            self._is_undone = True
-            if self._is_resuming:
-                raise steps.StartOver(why)
-        elif kind == kinds.NEW:
+        if self.rehearsal or reaches(digests, self._written()):
+            return self._undo(kind, path)
+        if kind == kinds.NEW:
             self._fresh.add(path)
         elif self._is_busy and not self._is_settled(path):
             self._ask(steps.Changing(self._key, self._runner, b"".join(digests)))
             self._stored.add(path)
-        if kind != kinds.UNCLEAR and (kind != kinds.REMOVED or path.startswith("/")):
-            kinds.log_write(str(self._log), kind, path)
+        if kind != kinds.UNCLEAR and path.startswith("/"):
+            kinds.log_write(str(self._log), kinds.REMOVED if is_removal else kind, path)
+
+    def _undo(self, kind: int, path: str) -> None:
+        why = f"it may change {_printable(path) or 'anything'}, as its tasks may have"
+        if not self.is_resuming:
+            self._tell_cleared()
+            self._ask(steps.Undone(self._key, self._runner, why))
+            self._is_undone = True
+            return
+        rehearsal = self._rehearse(why)
+        if kind != kinds.REMOVING or path in rehearsal.left_out:
+            self._start_over(rehearsal.why)
+        rehearsal.left_out.add(path)
+        rehearsal.until = time.monotonic() + REHEARSAL_SECONDS
 
     def _is_settled(self, path: str) -> bool:
         is_cleared = bool(self._clearing) and f"{path}/".startswith(self._clearing)
@@ -201,6 +293,13 @@ class Changes:
             changed = msgspec.convert(answer, recall.Changed)
             self._wrote, self._is_busy = set(digests_in(changed.wrote)), changed.is_busy
         return self._wrote
+
+
+def _is_gone(path: str) -> bool:
+    try:
+        return not os.listdir(path)
+    except OSError as error:
+        return isinstance(error, FileNotFoundError)
 
 
 def _printable(text: str) -> str:

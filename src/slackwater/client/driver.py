@@ -85,8 +85,8 @@ def _drive(program: Program, home: Path) -> None:
 
         variables, changes = _environment(access, permit), None
         if permit.restarts:
-            resumes = permit.run > 1 and not permit.undone
-            changes = Changes(home / CHANGES, access.key, runner, resumes, partial(_insist, client))
+            changes = Changes(home / CHANGES, access.key, runner, permit, partial(_insist, client))
+            resumes = changes.is_resuming
             variables[steps.CHANGES_VARIABLE] = str(home / CHANGES)
             variables[steps.REPLAY_VARIABLE] = f"{os.getpid()} {access.key} {permit.run} {+resumes}"
         forwarding = threading.Thread(target=forward, name="slackwater-script", daemon=True)
@@ -99,6 +99,8 @@ def _drive(program: Program, home: Path) -> None:
                 began = time.monotonic()
                 code = _run(command, folder, variables, backlog, changes)
                 seconds = time.monotonic() - began
+                if changes and permit.run > 1:
+                    changes.judge_end(code)
             if (rest := backlog.take_rest()) is not None:
                 worker.task.leave_with_worker(ScriptEnded(access.key, runner, code, rest, seconds))
             else:
@@ -240,6 +242,11 @@ def _run(
     changes: Changes | None,
 ) -> int:
     """The script's children may keep its pipe open, so its end is watched apart from that."""
+
+    def add(data: bytes) -> None:
+        if not (changes and changes.rehearsal):  # whose errors come of what was left out
+            backlog.add(data)
+
     earlier = set(process_tree(os.getpid()))
     with (
         subprocess.Popen(
@@ -265,7 +272,7 @@ def _run(
                 changes.is_started.set()
             while set(dict(events.poll())) == {pipe}:
                 if data := os.read(pipe, PIECE_BYTES):
-                    backlog.add(data)
+                    add(data)
                 else:
                     events.unregister(pipe)
             if not (changes and changes.verdict):
@@ -276,7 +283,7 @@ def _run(
         os.set_blocking(pipe, False)
         with contextlib.suppress(BlockingIOError):
             while data := os.read(pipe, PIECE_BYTES):
-                backlog.add(data)
+                add(data)
     if changes and changes.verdict:
         raise changes.verdict
     return script.returncode

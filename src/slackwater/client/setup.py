@@ -45,7 +45,7 @@ _CALL, _HAS_PLUGIN, _CHECK_PLUGIN, _WAIT_FOR_PLUGINS, _CALLBACK = (
     Remote(f"slackwater.task.setup:{name}")
     for name in ("call", "has_plugin", "check_plugin", "wait_for_plugins", "Callback")
 )
-_WITH_KEPT = Remote("slackwater.task.plugins.claims:with_kept")
+_WITH_KEPT = Remote("slackwater.task.effects.kept_work:with_kept")
 
 log = logging.getLogger(__name__)
 
@@ -61,10 +61,10 @@ class Callback:
 
 
 class _WithKept:
-    """Is loaded as that plugin or function, which then may not clear the files of `digests`."""
+    """Is loaded as that plugin or function, which may not change what `digests` stand for."""
 
-    def __init__(self, set_up: Any, digests: bytes) -> None:
-        self._arguments = set_up, digests
+    def __init__(self, set_up: Any, digests: bytes, workers: list[str]) -> None:
+        self._arguments = set_up, digests, workers
 
     def __reduce__(self) -> Any:
         return _WITH_KEPT, self._arguments
@@ -178,7 +178,7 @@ class SettingUp(Operations):
 
     def _guarded(self, set_up: Any) -> Any:
         digests = replay.at_risk(self.session)
-        return _WithKept(set_up, digests) if digests else set_up
+        return _WithKept(set_up, digests, self._addresses(None)) if digests else set_up
 
     def _run_on_those_that_stay(self, function: Callable[..., Any], *args: Any) -> dict[str, Any]:
         """A worker that leaves meanwhile is no fault of a plugin's, which it gets if it returns."""

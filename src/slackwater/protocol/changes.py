@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Collection, Set
+from collections.abc import Collection, Iterable, Set
 
 from xxhash import xxh3_64_digest
 
@@ -15,7 +15,6 @@ UNSEEN_FILES = path_digest(b"")  # stands for any, such as a static program's
 # These stand for what has no path: any table or service, and any object. A path with a slash at its
 # end stands for anything below it.
 SERVERS, OBJECTS = "a table or a service", "any object"
-ANY_DRAWN = b"files with random names"  # a script that removes one is taken to remove them all
 _OPENS, _CLOSES = path_digest(b"<added>"), path_digest(b"</added>")
 MOST_WROTE = 4096 * len(UNSEEN_FILES)  # for one task
 
@@ -40,11 +39,6 @@ def taken_from(folder: bytes) -> bytes:
     return b"taken from " + folder
 
 
-def drawn(name: bytes) -> bytes:
-    """Likewise, for a file or an object that it has named at random."""
-    return b"drawn " + name
-
-
 def with_folders(name: bytes) -> list[bytes]:
     """It, and what stands for each folder that it is in."""
     names, folder = [name], name.rstrip(b"/")
@@ -53,10 +47,14 @@ def with_folders(name: bytes) -> list[bytes]:
     return names
 
 
-def addition(name: bytes = b"", *others: bytes) -> bytes:
-    """Says in `Done.wrote` that a repeat would add to that. With no name, it can't be cleared."""
-    names = [*with_folders(name), *others] if name else []
-    return b"".join([_OPENS, *map(path_digest, names), _CLOSES])
+def addition(name: bytes = b"") -> bytes:
+    """Says in `Done.wrote` that the task has left a change there, which a script must clear before
+    it starts over. With no name, it can't be cleared."""
+    return packed_addition(map(path_digest, with_folders(name) if name else ()))
+
+
+def packed_addition(digests: Iterable[bytes]) -> bytes:
+    return b"".join([_OPENS, *digests, _CLOSES])
 
 
 def before_additions(wrote: bytes) -> bytes:

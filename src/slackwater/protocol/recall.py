@@ -105,7 +105,7 @@ class Changers(_Step):
 
 
 class AtRisk(_Step):
-    """Gives `Changed`, with nothing in it if the script could start over after its set-up."""
+    """Gives `Changed`, for a set-up that must leave all of that alone."""
 
     script: Key
 
@@ -156,7 +156,7 @@ class Found(Struct):
 class Past(Struct):
     keys: bytes  # of the tasks that may be taken over, sorted, in 64 bits each
     effects: bytes  # of those that have had side effects
-    adder: str  # the name of one that has added rows or sent a request
+    may_start_over: bool
     notes: list[bytes]  # see `Submit.notes`
     undone: str  # as in `Found`
 

@@ -95,12 +95,21 @@ class Undone(_Step):
 
 
 class Clearing(_Step):
-    """What the script clears by itself, so that its tasks may add to it again."""
+    """What the script clears by itself before its tasks change it, as it would in a new run."""
 
     key: Key
     runner: Key
     digests: Annotated[bytes, Meta(max_length=MOST_CHANGED)]  # as in `Done.wrote`
     added: Annotated[bytes, Meta(max_length=MOST_CHANGED)] = b""  # to by `to_parquet`, likewise
+    gone: Annotated[bytes, Meta(max_length=MOST_CHANGED)] = b""  # what has no task's change now
+
+
+class Leftover(_Step):
+    """Gives the name of a task before that run whose changes have not been cleared since, or ""."""
+
+    key: Key
+    runner: Key
+    run: Count
 
 
 class Changing(_Step):
@@ -111,7 +120,20 @@ class Changing(_Step):
     digests: Annotated[bytes, Meta(max_length=MOST_CHANGED)]  # as in `Done.wrote`
 
 
-Step = Adopt | Find | List | Read | Wait | Begin | Write | Exit | Undone | Clearing | Changing
+Step = (
+    Adopt
+    | Find
+    | List
+    | Read
+    | Wait
+    | Begin
+    | Write
+    | Exit
+    | Undone
+    | Clearing
+    | Changing
+    | Leftover
+)
 
 
 class Permit(Struct):
@@ -121,6 +143,7 @@ class Permit(Struct):
     lost: str  # why the run before it ended
     restarts: int = 0
     undone: str = ""  # why it starts over, if it can't resume
+    first_run: int = 1  # the earliest whose work stands
 
 
 class Excerpt(Struct):
@@ -157,7 +180,12 @@ class StartOver(Exception):
 
 
 class CannotResume(Exception):
-    """The same, if the next would repeat what must not be."""
+    """A run that started over has ended, but what an earlier one left may still be there."""
+
+
+class WouldUndo(Exception):
+    """Set-up was kept from a change to its script's tasks' work. It has the name of that, and
+    whether the change would have cleared it."""
 
 
 def exit_words(code: int) -> str:

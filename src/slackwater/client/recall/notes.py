@@ -9,7 +9,7 @@ from typing import NamedTuple
 import msgspec
 from xxhash import xxh3_64
 
-from slackwater.system.changes import APPENDED, NEW, REMOVED, WRITTEN
+from slackwater.system.changes import ANSWERED, APPENDED, NEW, READING, REMOVED, WRITTEN
 from slackwater.system.versions import digest_of
 
 BLOCK_BYTES = 1 << 20
@@ -18,8 +18,7 @@ GONE = 1  # the version of a file that the script has removed
 
 class Notes(msgspec.Struct, array_like=True):
     sizes: dict[int, list[int]] = {}  # the cluster's, by the number of the question
-    versions: list[tuple[int, int]] = []  # digests of a name, and of what the script left there
-    appends_to: str = ""  # a folder, which `to_parquet` adds files to
+    versions: list[tuple[int, int]] = []  # digests of a name, and of what it left or read there
     turns: list[int] = []  # the futures that `as_completed` has given it
 
 
@@ -29,7 +28,6 @@ def merged(stored: Iterable[bytes]) -> Notes:
         whole.sizes |= each.sizes
         whole.versions += each.versions
         whole.turns += each.turns
-        whole.appends_to = whole.appends_to or each.appends_to
     return whole
 
 
@@ -40,12 +38,17 @@ class Change(NamedTuple):
 
 
 class OwnFiles:
-    """The files, objects and tables that the script itself writes, and its tasks may read."""
+    """The files, objects and tables that the script itself writes, and its tasks may read.
+
+    Its reads are gathered on the way, for the caller to take.
+    """
 
     def __init__(self, log: str) -> None:
         self._log, self._place = log, 0
         self._kinds: dict[str, set[int]] = {}
         self._given = set[str]()
+        self.reads = set[str]()  # of what its earlier runs' tasks have changed
+        self.answers = list[tuple[int, int]]()  # digests of its queries, and of their answers
 
     def changed(self) -> Iterator[Change]:
         """Since the last call."""
@@ -56,8 +59,13 @@ class OwnFiles:
         for entry in entries:
             self._place += len(entry) + 1
             version, _, name = os.fsdecode(entry[1:]).partition(" ")
-            self._kinds.setdefault(name, set()).add(entry[0])
-            latest[name] = version
+            if entry[0] == READING:
+                self.reads.add(name)
+            elif entry[0] == ANSWERED:
+                self.answers.append((digest_of(name), digest_of(version)))
+            else:
+                self._kinds.setdefault(name, set()).add(entry[0])
+                latest[name] = version
         for name, version in latest.items():
             if APPENDED in (kinds := self._kinds[name]) and WRITTEN not in kinds:
                 yield Change(name, 0, NEW in kinds)

@@ -5,23 +5,21 @@ A run that resumes puts its clearing off until it knows that the write is not th
 
 from __future__ import annotations
 
+import glob
 import inspect
 import os
 from collections.abc import Callable
 from contextvars import ContextVar
 from dataclasses import dataclass
-from functools import partial
+from functools import partial, wraps
 from typing import Any, Protocol
 
-from slackwater.client.recall.notes import Notes
 from slackwater.dask_compat.diverting import divert
 from slackwater.dask_compat.exchanges.switch import is_on
-from slackwater.system.changes import ADDING, CLEARING, EMPTYING, tell_driver
+from slackwater.system.changes import ADDING, CLEARING, EMPTYING, REMOVING, tell_driver
 
 
 class Run(Protocol):
-    notes: Notes
-
     @property
     def is_looking(self) -> bool: ...
 
@@ -44,14 +42,32 @@ def install(run: Run, module: Any) -> None:
 
 
 def remove_tree(original: Any, path: Any, *args: Any, **kwargs: Any) -> Any:
-    """The gate would show only its first file, at which a run that resumes is ended."""
+    """The gate would show only the files that are there now."""
     if kwargs.get("dir_fd") is None and not os.path.islink(path):
-        tell_driver(EMPTYING, _name_of(os.fsdecode(path)))
+        tell_driver(EMPTYING, name := _name_of(os.fsdecode(path)))
+        if not tell_driver(REMOVING, name):
+            return None
     return original(path, *args, **kwargs)
 
 
+def watch_s3fs(module: Any) -> None:
+    """Likewise."""
+
+    @wraps(remove := module.S3FileSystem._rm)
+    async def tell_and_remove(fs: Any, path: Any, recursive: bool = False, **named: Any) -> Any:
+        is_whole = recursive and isinstance(path, str) and not glob.has_magic(path)
+        if is_whole and named.get("maxdepth") is None:
+            tell_driver(EMPTYING, _name_of(fs.unstrip_protocol(path)))
+        return await remove(fs, path, recursive, **named)
+
+    module.S3FileSystem._rm = tell_and_remove
+
+
 def _name_of(folder: str) -> str:
-    return (folder.rstrip("/") if "://" in folder else os.path.realpath(folder)) + "/"
+    """As tasks list it."""
+    protocol, _, rest = folder.rpartition("://")
+    is_local = protocol in ("", "file", "local")
+    return (os.path.realpath(os.path.expanduser(rest)) if is_local else rest).rstrip("/") + "/"
 
 
 def _to_parquet(run: Run, original: Any, /, *args: Any, **kwargs: Any) -> Any:
@@ -62,7 +78,6 @@ def _to_parquet(run: Run, original: Any, /, *args: Any, **kwargs: Any) -> Any:
     is_at_once = options.get("compute", True) and not options.get("compute_kwargs") and is_on()
     is_plain = is_at_once and not (options.get("filesystem") or options.get("engine"))
     if options.get("append"):
-        run.notes.appends_to = ascii(stringify_path(options["path"]))
         tell_driver(ADDING, _name_of(stringify_path(options["path"])))
     if not (options.get("overwrite") and is_plain):
         return original(*args, **kwargs)

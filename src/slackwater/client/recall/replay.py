@@ -24,15 +24,25 @@ from slackwater.client.recall.resuming import Resuming
 from slackwater.client.recall.values import look_at
 from slackwater.client.session.state import Session
 from slackwater.dask_compat.diverting import divert
-from slackwater.protocol.changes import path_digest, shared
+from slackwater.protocol.changes import SERVERS, path_digest, shared
 from slackwater.protocol.clients import Submit
 from slackwater.protocol.recall import MOST_RECORDED, AtRisk, Changed, Changers, Earlier, Past
-from slackwater.protocol.scripts import CHANGES_VARIABLE, REPLAY_VARIABLE, CannotResume
-from slackwater.system.changes import GIVE_UP, REMOVED, SUBMITTED, SUBMITTING, UNCLEAR, tell_driver
+from slackwater.protocol.scripts import CHANGES_VARIABLE, REPLAY_VARIABLE, WouldUndo
+from slackwater.system.changes import (
+    EMPTYING,
+    READING,
+    REMOVED,
+    START_OVER,
+    SUBMITTED,
+    SUBMITTING,
+    UNCLEAR,
+    tell_driver,
+)
 from slackwater.system.imports import after_import
 from slackwater.system.portable import after_fork
 from slackwater.system.versions import digest_of
 
+_TOO = "as its tasks may have"
 _PICKLE_HEAD = 11  # bytes, which have its length
 
 
@@ -86,10 +96,12 @@ class Replay:
             self._look_at_reads(session)
 
     def _look_at_reads(self, session: Session) -> None:
-        watch, resuming = _watch(), self.resuming(session)
+        files, resuming = self._files, self.resuming(session)
+        names, answers, files.reads, files.answers = [*files.reads], files.answers, set(), []
+        self.notes.versions += answers
         if resuming is None or not resuming.is_behind:
-            watch.reads = None
-        elif names := [watch.reads.pop() for _ in range(len(watch.reads or ()))]:
+            return
+        if names := names + [SERVERS] * (not resuming.has_had(answers)):
             digests = b"".join(path_digest(os.fsencode(each)) for each in names)
             changers = session.ask("recall", {"step": Changers(self.script, self.run, digests)})
             for name, keys in zip(names, changers, strict=True):
@@ -163,6 +175,7 @@ def _begin() -> Replay | None:
     divert(import_module("cloudpickle.cloudpickle")._get_or_create_tracker_id, replay.name_class)
     divert(import_module("dask.hashing").hash_buffer_hex, replay.hash_anywhere)
     divert(shutil.rmtree, overwriting.remove_tree)
+    after_import("s3fs.core", overwriting.watch_s3fs)
     after_import("fsspec.spec", _name_file_systems)
     after_import("dask.dataframe.dask_expr.io.parquet", partial(overwriting.install, replay))
     after_fork(lambda: globals().update(current=None))
@@ -203,13 +216,16 @@ def note_set_up(value: Any) -> None:
 
 
 def at_risk(session: Session) -> bytes:
-    """The digests of the files that its set-up must keep."""
+    """The digests of what its set-up must keep."""
     return current.at_risk(session) if current else b""
 
 
 def note_set_up_error(error: BaseException) -> None:
-    if current is not None and isinstance(error, CannotResume):
-        tell_driver(GIVE_UP, str(error))
+    if current is not None and isinstance(error, WouldUndo):
+        name, clears = error.args
+        if clears:
+            tell_driver(EMPTYING, name)
+        tell_driver(START_OVER, f"its plugin or its call of `run` would change {name}, {_TOO}")
 
 
 def _digest(value: Any) -> int:
@@ -224,6 +240,12 @@ def note_shared(step: Any, is_queued: bool) -> None:
         tell_driver(UNCLEAR if is_queued else REMOVED, shared(step.name))
         with current.lock:
             current.set_up = digest_of(current.set_up, step.name, item and item.data)
+
+
+def note_reading(name: str) -> None:
+    """Of a variable, a queue, an event or a dataset."""
+    if current is not None and current.is_looking:
+        tell_driver(READING, shared(name))
 
 
 def note_undoing(*datasets: str) -> None:

@@ -12,7 +12,7 @@ from collections import Counter
 
 from slackwater.client.recall.notes import Change, merged
 from slackwater.protocol.recall import FORM_BYTES, Past
-from slackwater.system.changes import CAUGHT_UP, GIVE_UP, START_OVER, tell_driver
+from slackwater.system.changes import CAUGHT_UP, START_OVER, tell_driver
 from slackwater.system.versions import digest_of
 
 
@@ -30,9 +30,7 @@ class Resuming:
         self._repeats = Counter[bytes]()  # of the forms that it has looked for
         self._versions = set(self.notes.versions)
         self._written = {name for name, _ in self._versions}
-        self._added = past.adder and f"the task {past.adder} may have added rows or sent a request"
-        if folder := self.notes.appends_to:
-            self._added = f"it has appended to {folder}"
+        self._may_start_over = past.may_start_over
         self.claim(set(), set())
 
     @property
@@ -61,28 +59,21 @@ class Resuming:
         name = digest_of(change.name)
         is_same = (name, change.version) in self._versions
         is_harmless = change.is_new and name not in self._written
-        if not (is_same or is_harmless or (self._added and not change.version)):
+        if not (is_same or is_harmless or not (change.version or self._may_start_over)):
             self.end(f"it has changed {change.name} in a way that its earlier run may not have")
+
+    def has_had(self, answers: list[tuple[int, int]]) -> bool:
+        return self._versions.issuperset(answers)
 
     def check_read(self, name: str, changers: list[int]) -> None:
         """It would go by what is left to do, and be given the tasks that did the rest."""
         if not self._unclaimed.isdisjoint(changers):
             self.end(f"it has read {name}, which tasks that it has yet to come to have changed")
 
-    def undone(self, why: str) -> None:
-        """Its set-up has cleared what its tasks had written, so they may all run again."""
-        if self._unclaimed:
-            tell_driver(START_OVER, why)
-        self.end(why)
-
     def end(self, why: str) -> None:
         if self.is_over:
             return
-        if self._unclaimed and self._added:
-            advice = "Nothing was repeated. Check what it did, and submit a script for the rest"
-            text = f"it can't resume, as {why}, nor start over, as {self._added}. {advice}"
-            tell_driver(GIVE_UP, text)
-        elif self._unclaimed:
+        if self._unclaimed:
             tell_driver(START_OVER, why)
         for is_taken, keys in itertools.groupby(self._keys, self._taken.__contains__):
             if not is_taken:

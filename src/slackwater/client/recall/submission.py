@@ -185,7 +185,7 @@ class Submission:
         found = msgspec.convert(self._session.ask("recall", {"step": look}), steps.Found)
         if run and resuming and found.undone:
             with run.lock:
-                resuming.undone(found.undone)
+                resuming.end(found.undone)
             self._resuming = None
             return self._look(tasks)
         keys = (each.key for each in tasks)

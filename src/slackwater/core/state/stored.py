@@ -204,8 +204,9 @@ class StoredScript(Struct, array_like=True):
     undone: str = ""  # why
     changed: bytes = b""  # see `protocol.scripts.Changing`
     once: str = ""  # a task so marked that its clients have submitted, and its record lacks
-    cleared: bytes = b""  # these two are as in `protocol.scripts.Clearing`
+    cleared: bytes = b""  # these three are as in `protocol.scripts.Clearing`
     added: bytes = b""
+    gone: dict[bytes, float] = {}  # each with the latest time
 
 
 class StoredCache(Struct, array_like=True):

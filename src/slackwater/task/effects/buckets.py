@@ -23,8 +23,9 @@ if TYPE_CHECKING:
 
 _MAKING = ("PutObject", "CopyObject", "CompleteMultipartUpload")
 _IN_PARTS = ("CreateMultipartUpload", "UploadPart", "UploadPartCopy", "AbortMultipartUpload")
-_REMOVING = ("DeleteObject", "DeleteObjects")
+REMOVALS = ("DeleteObject", "DeleteObjects")
 _UPLOADING = (*_MAKING, *_IN_PARTS)
+_SUCCESS = {"ResponseMetadata": {"HTTPStatusCode": 200}}
 _LEFT_OUT_OF_ARROW: dict[str, Callable[[], object]] = {  # with what each returns instead
     "open_output_stream": lambda: sys.modules["pyarrow"].MockOutputStream(),
     "copy_file": lambda: None,
@@ -68,13 +69,14 @@ class Buckets:
             if self._effects.replays and operation_name in _UPLOADING:
                 return _as_if_uploaded(api_params)
             server = _server(client.meta.endpoint_url)
-            self._announce(client, operation_name, api_params)
+            if not self._announce(client, operation_name, api_params):
+                return dict(_SUCCESS)
             for named in self._at_risk(server, operation_name, api_params):
                 try:
                     self._check(named, call(client, "HeadObject", named))
                 except client.exceptions.ClientError as error:
                     self._check(named, error.response)
-            with self._effects.guarding(operation_name in (*_UPLOADING, *_REMOVING)):
+            with self._effects.guarding(operation_name in (*_UPLOADING, *REMOVALS)):
                 answer = call(client, operation_name, _signed(operation_name, api_params))
             return self._note(server, operation_name, api_params, answer)
 
@@ -88,28 +90,35 @@ class Buckets:
             if self._effects.replays and operation_name in _UPLOADING:
                 return _as_if_uploaded(api_params)
             server = _server(client.meta.endpoint_url)
-            self._announce(client, operation_name, api_params)
+            if not self._announce(client, operation_name, api_params):
+                return dict(_SUCCESS)
             for named in self._at_risk(server, operation_name, api_params):
                 try:
                     head = await call(client, "HeadObject", named)
                 except client.exceptions.ClientError as error:
                     head = error.response
                 self._check(named, head)
-            with self._effects.guarding(operation_name in (*_UPLOADING, *_REMOVING)):
+            with self._effects.guarding(operation_name in (*_UPLOADING, *REMOVALS)):
                 answer = await call(client, operation_name, _signed(operation_name, api_params))
             return self._note(server, operation_name, api_params, answer)
 
         module.AioBaseClient._make_api_call = check_and_call
 
-    def _announce(self, client: Any, operation: str, request: Any) -> None:
-        for each in _changed_by(operation, request):
-            self._will_change(_path(each))
+    def _announce(self, client: Any, operation: str, request: Any) -> bool:
+        """Returns whether the request is to be sent."""
+        for path in objects_changed_by(operation, request):
+            self._will_change(path, is_removal=operation in REMOVALS)
+        return True
 
-    def _will_change(self, path: str, is_folder: bool = False) -> None:
+    def _will_change(self, path: str, is_folder: bool = False, is_removal: bool = False) -> None:
+        name = path.rstrip("/") + "/" if is_folder else path
+        claims.will_change(name, clears=is_removal)
         writes.note_changed(OBJECTS)
-        writes.note_changed(path.rstrip("/") if is_folder else path)
-        if is_folder:
-            writes.note_changed(path.rstrip("/") + "/")
+        writes.note_changed(name.rstrip("/"))
+        if is_folder or not name.endswith("/"):  # as a folder's marker does
+            writes.note_changed(writes.ADDED + name)
+        if is_removal:
+            writes.note_changed(writes.CLEARED + name)
 
     def _at_risk(self, server: str, operation: str, request: Any) -> list[dict[str, Any]]:
         if not self._effects.is_fenced:
@@ -128,9 +137,9 @@ class Buckets:
             self._note_read(server, _source(request["CopySource"]))
         if operation in _MAKING:
             self._note_made(server, _path(request), answer.get("ETag", ""))
-        elif operation in _REMOVING:
-            for each in _changed_by(operation, request):
-                self._note_removed(server, _path(each))
+        elif operation in REMOVALS:
+            for path in objects_changed_by(operation, request):
+                self._note_removed(server, path)
         elif operation == "GetObject":
             metadata = {name.lower(): text for name, text in answer.get("Metadata", {}).items()}
             self._note_read(server, _path(request), metadata.get(sources.IN_METADATA, ""))
@@ -248,7 +257,7 @@ class Buckets:
 
     def _arrow_removes(self, system: Any, path: str, is_folder: bool = False) -> None:
         self._check_with_arrow(system, path)
-        self._will_change(path, is_folder)
+        self._will_change(path, is_folder, is_removal=True)
         self._note_removed(_arrow_server(system), path)
 
     def _arrow_writes(self, system: Any, path: str, is_folder: bool = False) -> None:
@@ -287,7 +296,7 @@ def _as_if_uploaded(request: Any) -> dict[str, Any]:
         writes.overreach()
     tag = {"ETag": '""'}
     copies = {"CopyObjectResult": tag, "CopyPartResult": tag}
-    return {**tag, **copies, "UploadId": "replay", "ResponseMetadata": {"HTTPStatusCode": 200}}
+    return {**tag, **copies, "UploadId": "replay", **_SUCCESS}
 
 
 def _on_s3(system: Any) -> bool:
@@ -315,6 +324,10 @@ def _changed_by(operation: str, request: Any) -> list[dict[str, Any]]:
     if operation == "DeleteObjects":
         objects = request.get("Delete", {}).get("Objects", [])
     return [{"Bucket": request.get("Bucket"), "Key": each.get("Key")} for each in objects]
+
+
+def objects_changed_by(operation: str, request: Any) -> list[str]:
+    return list(map(_path, _changed_by(operation, request)))
 
 
 def _signed(operation: str, request: Any) -> Any:

@@ -55,7 +55,6 @@ class Databases:
 
     def begin_task(self) -> None:
         self.has_marked = False
-        self._emptied = set[str]()
         self._volatile: dict[object, set[str]] = {}  # by server
 
     def _may_call_writer(self, link: Link, text: str) -> bool:
@@ -96,19 +95,27 @@ class Databases:
 
     def _note(self, link: Link, text: str, changes: list[Change]) -> None:
         """For a script's next run. A function may only read, so it does not mark the task."""
-        from slackwater.task.effects.statements import emptied_by
+        from slackwater.task.effects.statements import emptied_by, tables_made_by
 
         if not changes:
             if self._may_call_writer(link, text):
+                claims.will_change(SERVERS)
                 writes.note_changed(writes.ADDED)
             return
+        emptied = [table(link.database, name) for name in emptied_by(text, link.dialect)]
+        changed = [name for name, is_new in changes if not is_new]
+        claims.will_change(*emptied, clears=True)
+        claims.will_change(*[SERVERS] * bool(changed))
+        if not changed and writes.page and writes.page.sets_up:  # it may make what is missing
+            return
         writes.note_changed(SERVERS)
-        for name in emptied_by(text, link.dialect):
-            self._emptied.add(table(link.database, name))
-            writes.note_changed(writes.CLEARED + table(link.database, name))
-        for name, is_new in changes:
-            if not (is_new or table(link.database, name) in self._emptied):
-                writes.note_changed(writes.ADDED + (name and table(link.database, name)))
+        for name in emptied:
+            writes.note_changed(writes.CLEARED + name)
+        for name in *changed, *tables_made_by(text, link.dialect):
+            writes.note_changed(writes.ADDED + (name and table(link.database, name)))
+
+    def _answered(self, cursor: Any, text: str) -> None:
+        """Comes after each of psycopg2's statements."""
 
     def _watch_sqlalchemy(self, sqlalchemy: Any) -> None:
         def before(connection: Any, _cursor: Any, statement: Any, *_: Any) -> None:
@@ -135,12 +142,20 @@ class Databases:
                 new = self._check(Link(its.dsn, database, "postgresql", new_cursor), text)
                 result = method(cursor, *args, **kwargs)
                 self._effects.made.update(new)
+                self._answered(cursor, text)
                 return result
 
             claims.set_method(module.cursor, name, check_and_call)
 
         for name in ("execute", "executemany", "copy_expert", "copy_from", "callproc"):
             watch(name)
+
+
+def file_of(link: Any) -> str:
+    """For a connection of `sqlite3`'s. Empty if its database is in memory."""
+    with closing(link.cursor()) as cursor:
+        cursor.row_factory = None
+        return os.fsdecode(cursor.execute("pragma database_list").fetchone()[2])
 
 
 def _text(method: str, cursor: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> str:

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import os
 from functools import wraps
 from typing import Any
 
@@ -21,13 +20,14 @@ def _append_instead(module: Any) -> None:
 
     def _open(handler: Any) -> Any:
         path = handler.baseFilename
-        if writes.must_spare(path) or claims.must_keep(os.fsencode(path)):
+        if writes.must_spare(path) or claims.must_keep(path):
             handler.mode = handler.mode.replace("w", "a")
         return open_file(handler)
 
     @wraps(emit := module.FileHandler.emit)
     def emit_as_log(handler: Any, record: Any) -> None:
         """A repeat may add its lines again."""
+        writes.note_changed(writes.LOGGED + handler.baseFilename)
         writes.gate().slackwater_thread_logs(True)
         try:
             emit(handler, record)

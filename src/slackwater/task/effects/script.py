@@ -1,29 +1,45 @@
-"""Tells a script's driver of the changes that the gate can't see, and keeps its logs out of it."""
+"""Tells a script's driver of the changes and reads that the gate can't see, but not of logs."""
 
 from __future__ import annotations
 
 import os
 import sys
-from contextlib import nullcontext, suppress
-from functools import cache, wraps
+from collections import Counter
+from contextlib import nullcontext
+from functools import cache, partial, wraps
 from types import SimpleNamespace
 from typing import Any
 from urllib.parse import urlsplit
 
+from xxhash import xxh3_64_hexdigest
+
 from slackwater.protocol.changes import SERVERS, service, table
 from slackwater.protocol.scripts import CHANGES_VARIABLE, REPLAY_VARIABLE
 from slackwater.system import writes
-from slackwater.system.changes import EMPTYING, REMOVED, UNCLEAR, WRITTEN, log_write, tell_driver
+from slackwater.system.changes import (
+    ANSWERED,
+    EMPTYING,
+    READING,
+    REMOVED,
+    REMOVING,
+    UNCLEAR,
+    WRITTEN,
+    log_write,
+    tell_driver,
+)
 from slackwater.system.imports import after_import
 from slackwater.task.effects import sockets
-from slackwater.task.effects.buckets import Buckets
-from slackwater.task.effects.databases import IN_FILES, Databases, Link
-from slackwater.task.effects.statements import changes_of, emptied_by
+from slackwater.task.effects.buckets import REMOVALS, Buckets, objects_changed_by
+from slackwater.task.effects.databases import IN_FILES, Databases, Link, file_of
+from slackwater.task.effects.statements import changes_of, emptied_by, may_read_rows
 
 # botocore's requests to these are judged by their objects, or only fetch credentials.
 _NO_CHANGES = "s3", "sts", "sso", "sso-oidc", "signin"
 
-reads: set[str] | None = None  # files and objects, since it last asked. None unless it may resume
+MOST_COMPARED = 100_000  # rows of an answer
+
+_reads_matter = True  # until the driver says otherwise
+_queries = Counter[str]()
 
 
 def _log(name: str, version: str = "") -> None:
@@ -34,8 +50,8 @@ def _log(name: str, version: str = "") -> None:
 
 
 class _Buckets(Buckets):
-    def _will_change(self, path: str, is_folder: bool = False) -> None:
-        tell_driver(REMOVED, path.rstrip("/") + "/" if is_folder else path)
+    def _will_change(self, path: str, is_folder: bool = False, is_removal: bool = False) -> None:
+        tell_driver(REMOVED if is_removal else UNCLEAR, path.rstrip("/") + "/" * is_folder)
 
     def _note_made(self, server: str, path: str, version: str = "") -> None:
         if not path.endswith("/"):
@@ -47,26 +63,41 @@ class _Buckets(Buckets):
     def _note_read(self, server: str, path: str, signature: str = "") -> None:
         _note_read(path)
 
-    def _announce(self, client: Any, operation: str, request: Any) -> None:
+    def _announce(self, client: Any, operation: str, request: Any) -> bool:
+        if operation in REMOVALS:
+            answers = [tell_driver(REMOVING, e) for e in objects_changed_by(operation, request)]
+            return all(answers)
         super()._announce(client, operation, request)
         if (model := client.meta.service_model).service_name not in _NO_CHANGES:
             method = model.operation_model(operation).http.get("method")
             _tell_of_request(method, urlsplit(client.meta.endpoint_url).hostname)
+        return True
 
 
 def _note_read(name: str) -> None:
-    """What Dask reads to make a plan shows in the tasks, which are compared. On s3fs's own thread
-    that can't be told from the script's reads."""
-    if reads is not None and {"dask", "aiobotocore"}.isdisjoint(sockets.callers(sys._getframe())):
-        reads.add(name)
+    global _reads_matter
+    _reads_matter = _reads_matter and tell_driver(READING, name)
 
 
-def _hear_of_opening(event: str, arguments: tuple[Any, ...]) -> None:
-    if event == "open" and reads is not None and not isinstance(path := arguments[0], int):
-        is_ours = sockets.callers(sys._getframe().f_back)[:1] == ["slackwater"]
-        if not (is_ours or arguments[2] & (os.O_WRONLY | os.O_TRUNC)):
-            with suppress(OSError, ValueError):
-                _note_read(os.path.realpath(os.fsdecode(path)))
+def _watch_sqlite(module: Any) -> None:
+    """To open a database, or to create a table if it is missing, is to read no row."""
+
+    def authorize(path: str, action: int, name: str | None, *_: object) -> Any:
+        if action == module.SQLITE_READ and not str(name).startswith("sqlite_"):
+            _note_read(path)
+        return module.SQLITE_OK
+
+    @wraps(connect := module.connect)
+    def connect_and_watch(*args: Any, **kwargs: Any) -> Any:
+        was = writes.gate().slackwater_look_away(True)
+        try:
+            link = connect(*args, **kwargs)
+        finally:
+            writes.gate().slackwater_look_away(was)
+        link.set_authorizer(partial(authorize, file_of(link)))
+        return link
+
+    module.connect = module.dbapi2.connect = connect_and_watch
 
 
 class _Databases(Databases):
@@ -83,12 +114,38 @@ class _Databases(Databases):
             _log("a table")
         return set()
 
+    def _answered(self, cursor: Any, text: str) -> None:
+        """An answer that the earlier run had too shows nothing of its tasks' work."""
+        if not may_read_rows(text, "postgresql"):
+            return
+        is_at_hand = not (cursor.name or cursor.connection.async_) and cursor.description
+        if not is_at_hand or cursor.rowcount > MOST_COMPARED:
+            return _note_read(SERVERS)
+        rows = cursor.fetchall()
+        if rows:
+            cursor.scroll(0, "absolute")
+        _queries[query := xxh3_64_hexdigest(cursor.query)] += 1
+        name, version = f"{query} {_queries[query]}", xxh3_64_hexdigest(ascii(rows).encode())
+        log_write(os.environ[CHANGES_VARIABLE], ANSWERED, name, version)
+
+    def _watch_sqlalchemy(self, sqlalchemy: Any) -> None:
+        def before(connection: Any, _cursor: Any, statement: Any, *_: Any) -> None:
+            its = connection.dialect
+            is_seen = its.name in IN_FILES or its.driver == "psycopg2"
+            if not is_seen and may_read_rows(str(statement), its.name):
+                _note_read(SERVERS)
+
+        super()._watch_sqlalchemy(sqlalchemy)
+        sqlalchemy.event.listen(sqlalchemy.engine.Engine, "before_cursor_execute", before)
+
 
 def _tell_of_request(method: object, host: object) -> None:
     if (verb := str(method).upper()) == "DELETE":
         tell_driver(REMOVED, service(host))
         tell_driver(UNCLEAR, SERVERS)
-    elif verb in ("PUT", "POST", "PATCH"):
+    elif verb in sockets.READING:
+        _note_read(service(host))
+    else:
         tell_driver(UNCLEAR, service(host))
 
 
@@ -135,18 +192,16 @@ def numbers() -> list[int]:
 
 @cache
 def watch() -> None:
-    global reads
     if not (found := numbers()):
         return
     if found[-1]:
-        reads = set()
-        sys.addaudithook(_hear_of_opening)
+        after_import("sqlite3", _watch_sqlite, needed_by="sqlite3")
     unfenced: Any = SimpleNamespace(
         is_fenced=False, replays=False, guarding=nullcontext, made=set()
     )
     _Buckets(unfenced)
     _Databases(unfenced)
-    sockets.watch(_may_change_servers, _may_change_servers)
+    sockets.watch(_may_change_servers, _tell_of_request)
     after_import("http.client", _watch_requests, needed_by="http.client")
     after_import("aiohttp.client", _watch_aiohttp, needed_by="aiohttp.client")
     after_import("logging", _exempt_logs, needed_by="logging")

@@ -25,9 +25,12 @@ _READ = *_HTTP, "psycopg2", "slackwater", "logging"
 _is_for_httpx = ContextVar("is_for_httpx", default=False)  # which connects in tasks of anyio's
 _connects = 0  # the gate's count, when one of Python's sockets last connected
 
+READING = "GET", "HEAD", "OPTIONS", "CONNECT"
+NoteRequest = Callable[[str, str], object]  # given its method and its host
 
-def watch(note: Callable[[int], object], note_request: Callable[[], object]) -> None:
-    """`note` gets each one's descriptor, before it connects. The other hears of httpx's changes."""
+
+def watch(note: Callable[[int], object], note_request: NoteRequest) -> None:
+    """`note` gets each one's descriptor, before it connects. The other hears of httpx's."""
     after_import("socket", partial(_install, note), needed_by="socket")
     after_import("httpcore._models", partial(_watch_httpx, note_request), needed_by="httpcore")
     after_import("httpcore._backends.auto", _watch_async_httpx, needed_by="httpcore")
@@ -63,13 +66,12 @@ def is_from_dialler(error: BaseException) -> bool:
     return module == __name__ or package in (*_PLUMBING, *_HTTP)
 
 
-def _watch_httpx(note_request: Callable[[], object], module: Any) -> None:
+def _watch_httpx(note_request: NoteRequest, module: Any) -> None:
     make = module.Request.__init__
 
     def make_and_note(request: Any, *args: Any, **kwargs: Any) -> None:
         make(request, *args, **kwargs)
-        if request.method.upper() not in (b"GET", b"HEAD", b"OPTIONS", b"CONNECT"):
-            note_request()
+        note_request(request.method.decode(), request.url.host.decode())
 
     module.Request.__init__ = make_and_note
 

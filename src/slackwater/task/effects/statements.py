@@ -44,6 +44,7 @@ _EMPTYING = re.compile(
     r"(?:drop table(?: if exists)?|truncate(?: table)?) (\S+(?: , \S+)*)"
     r"(?: (?:restart|continue) identity)?(?: cascade| restrict)?|delete from (\S+)"
 )
+_CATALOG = re.compile(r"\b(pg_\w+|information_schema|current_schema)\b")
 _CALL = re.compile(r"(?<![\w$])([\w$]+) \(")
 _NAME = re.compile(r"(?:[\w$]+\.)*([\w$]{1,63})", re.A)  # PostgreSQL cuts a longer one
 
@@ -65,6 +66,23 @@ def emptied_by(text: str, dialect: str) -> list[str]:
     """The tables that it leaves no row in."""
     found = filter(None, map(_EMPTYING.fullmatch, _statements(text, dialect)))
     return [name for each in found for name in (each[1] or each[2]).split(" , ")]
+
+
+def tables_made_by(text: str, dialect: str) -> list[str]:
+    """Those that outlast its connection."""
+    names = list[str]()
+    for words in _statements(text, dialect):
+        if (made := _CREATE.match(words)) and made["kind"] == "table" and not made["is_temporary"]:
+            names.append(made["name"])
+        elif _QUERY.match(words) and " into temp" not in words and not _INNER.search(words):
+            names += _INTO.findall(words)
+    return names
+
+
+def may_read_rows(text: str, dialect: str) -> bool:
+    """A query of the server's catalog reads none."""
+    queries = (e for e in _statements(text, dialect) if _QUERY.match(e) or e.startswith("copy "))
+    return not all(map(_CATALOG.search, queries))
 
 
 def calls_in(text: str, dialect: str) -> set[str]:

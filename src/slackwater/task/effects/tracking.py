@@ -17,7 +17,6 @@ from __future__ import annotations
 import contextlib
 import ctypes
 import os
-import re
 from collections.abc import Iterator
 from contextvars import ContextVar
 from functools import partial, wraps
@@ -27,11 +26,10 @@ from urllib.parse import urlsplit
 
 from slackwater.protocol.base import REPLAYS, Fence
 from slackwater.protocol.changes import (
-    ANY_DRAWN,
     MOST_WROTE,
     SERVERS,
+    UNSEEN_FILES,
     addition,
-    drawn,
     path_digest,
     service,
     taken_from,
@@ -64,13 +62,12 @@ _FREE = (  # nobody's output, so a second run may do as it likes
 )
 _DRAFTS = "/.slackwater-"  # of Dask's writers. Those of a finished one are other jobs' by now
 _CACHES = ("\n/dev/", "\n{home}/")  # it may write over these, but not remove them
-_SIGNS = ADDED, ALTERED, CLEARED = tuple(map(str.encode, writes.SIGNS))
+_SIGNS = ADDED, CLEARED, LOGGED = tuple(map(str.encode, writes.SIGNS))
 _LOGS = tuple(map(os.fsencode, writes.LOG_SUFFIXES))
 # A send by any other native library may be a change. Python's sockets and Arrow are watched from
 # above, and the name service only reads. For the rest it depends on their caller: see `sockets`.
 _KNOWN_SENDERS = "/_socket.", "/libarrow", "/libnss_"
 _JUDGED_SENDERS = "/uvloop/", "/libpq", "/_psycopg", "/libmariadb", "/libmysql", "odbc"
-_DIGITS = re.compile(rb"(?=([0-9a-f]{8}))")  # the start of a draw, as `uuid` and `secrets` write it
 
 _is_guarded = ContextVar("is_guarded", default=False)
 
@@ -82,18 +79,17 @@ class Effects:
         self._free = f"\n{os.path.realpath(scratch)}", *_FREE
         home = os.path.realpath(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"))
         self._caches = _listed(*(each.format(home=home) for each in _CACHES))
-        self._cache_folders = b"/dev/shm/", os.fsencode(f"{home}/")
+        self._home_cache = os.fsencode(f"{home}/")
         self._preload = os.fsencode(f"LD_PRELOAD={os.environ['LD_PRELOAD'].split(' ')[0]}")
         self.made = set[object]()  # the run's own objects and tables
         self._guarded = 0  # of its effects
-        self._draws = ctypes.c_uint64.in_dll(_gate, "slackwater_draws")
         self.after_fork()
         Buckets(self)
         self._databases = Databases(self)
         listings.install()
         log_files.install()
         after_import("platform", _exempt_uname, needed_by="platform")
-        sockets.watch(_gate.slackwater_watch_socket, partial(writes.note_changed, writes.ADDED))
+        sockets.watch(_note_socket, _note_request)
         after_import(name := "fsspec.implementations.cache_metadata", self._watch_indexes, name)
         for module, names in _SENDERS.items():
             after_import(module, partial(self._watch, *names), needed_by=module)
@@ -119,7 +115,7 @@ class Effects:
             page.effects = page.files_left = page.has_appended = page.has_sent = 0
             ctypes.memset(page.made, 0, ctypes.sizeof(page.made))
         self.made.clear()
-        self._guarded = page.sent_to = page.dialled = self._draws.value = 0
+        self._guarded = page.sent_to = page.dialled = 0
         if not sets_up:
             page.changed.size = 0
         page.sets_up = sets_up
@@ -171,8 +167,7 @@ class Effects:
         return bool(page.files_left > 0 or (page.has_appended and not keeps_results))
 
     def changed_files(self, sets_up: bool, is_repeatable: bool) -> bytes:
-        """See `Done.wrote`. Set-up's programs and requests are taken to clear nothing, and what it
-        has cleared takes the place of additions."""
+        """See `Done.wrote`. For set-up, what it has cleared takes the place of additions."""
         page, changed = self._allowance.page, self._allowance.page.changed
         may_have_taken = page.dialled < 0 and not sets_up  # records from a feed, with nothing sent
         if not (changed.size or page.effects or may_have_taken):
@@ -187,37 +182,29 @@ class Effects:
         databases = [each.removesuffix(next(filter(each.endswith, _LOGS))) for each in logs]
         if not (page.effects or page.has_appended or logs or sets_up):
             names = list(filter(self._is_in_cache, names))
+        logged = set(map(os.path.realpath, signed[LOGGED]))
         if sets_up:
-            return _packed([*names, *databases], [*map(addition, sorted(signed[CLEARED]))], is_cut)
-        added = signed[ADDED] | ({b""} if may_have_taken else set())
-        if signed[ALTERED]:  # what it has read first may have been carried over
-            added |= signed[ALTERED].intersection(page.read.listed())
-        added.update(databases if page.effects else ())
-        added.update([b""] if is_cut and (page.has_appended or page.has_sent) else ())
-        at_random = list(filter(self._is_drawn, names)) if self._draws.value else []
-        names += [SERVERS.encode()] * (b"" in added)
-        names = [each for name in (*names, *databases) for each in with_folders(name)]
+            names = [each for each in (*names, *databases, *signed[ADDED]) if each]
+            return _packed([e for e in names if e not in logged], signed[CLEARED], is_cut)
+        files = {e for e in names if e[:1] == b"/" and (e in signed[CLEARED] or os.path.lexists(e))}
+        left = files.difference(logs, logged).union(signed[ADDED], databases * bool(page.effects))
+        left = {e for e in left if not (self._is_free(e) or e.startswith(self._home_cache))}
+        if may_have_taken or b"" in left:
+            names.append(SERVERS.encode())
+        if may_have_taken or is_cut or b"" in names:
+            left.add(b"")
+        changes = (*names, *databases, *filter(None, signed[ADDED]))
+        names = [each for name in changes for each in with_folders(name)]
         names += (taken_from(e.rpartition(b"/")[0]) for e in signed[CLEARED] if e[:1] == b"/")
-        additions = [*map(addition, sorted(added)), *(addition(e, ANY_DRAWN) for e in at_random)]
-        return _packed([*names, *map(drawn, at_random)], [] if is_repeatable else additions, is_cut)
+        return _packed(names, set() if is_repeatable else left, is_cut)
 
-    def _is_drawn(self, name: bytes) -> bool:
-        """Whether it has left a file or an object whose name has one of its own random draws, so
-        that a repeat would add another. What is directly in the temporary folder is no output."""
-        starts = (e.start() for e in _DIGITS.finditer(name) if _has_drawn(e[1]))
-        if (start := next(starts, None)) is None:
-            return False
-        if not (path := os.fsdecode(name)).startswith("/"):
-            return any(isinstance(each, tuple) and each[1] == path for each in self.made)
-        folder = os.fsdecode(name[:start].rpartition(b"/")[0])
-        is_scratch = folder == os.path.realpath(os.environ.get("TMPDIR") or "/tmp")
-        is_scratch |= any(each in f"\n{path}\n" for each in (*self._free, _DRAFTS))
-        return not (is_scratch or self._is_in_cache(name)) and os.path.isfile(path)
+    def _is_free(self, name: bytes) -> bool:
+        line = f"\n{os.fsdecode(name)}\n"
+        return any(each in line for each in (*self._free, _DRAFTS))
 
     def _is_in_cache(self, path: bytes) -> bool:
         """It marks no task, but a script may keep its output there."""
-        line = f"\n{os.fsdecode(path)}\n"
-        return path.startswith(self._cache_folders) and not any(e in line for e in self._free)
+        return path.startswith((b"/dev/shm/", self._home_cache)) and not self._is_free(path)
 
     def clear_stand_ins(self) -> bool:
         """Deletes those that hide real files. False if others are left, so the process must go.
@@ -298,8 +285,7 @@ class Effects:
                 self.note_send()
                 if not _is_guarded.get():  # a session has the address in its request
                     host = getattr(sender, "host", None) or urlsplit(str(args and args[0])).hostname
-                    writes.note_changed(service(host))
-                    writes.note_changed(writes.ADDED)
+                    _note_request(method, host)
                 claims.note_request(sender, str(method).upper(), args[0] if args else "?")
             return send(sender, method, *args, **kwargs)
 
@@ -320,14 +306,26 @@ def _exempt_uname(platform: Any) -> None:
     platform._Processor.get_linux = ask
 
 
-def _has_drawn(digits: bytes) -> bool:
-    return bool(_gate.slackwater_has_drawn(bytes.fromhex(digits.decode())))
+def _note_socket(descriptor: int) -> None:
+    claims.will_change(SERVERS)
+    _gate.slackwater_watch_socket(descriptor)
 
 
-def _packed(names: list[bytes], added: list[bytes], is_cut: bool) -> bytes:
-    wrote = b"".join([*map(path_digest, dict.fromkeys(names)), *added])
-    if is_cut or len(wrote) > MOST_WROTE:
-        return path_digest(b"") + addition() * bool(added)
+def _note_request(method: object, host: object) -> None:
+    if (verb := str(method).upper()) in sockets.READING:
+        return
+    claims.will_change(service(host), *[SERVERS] * (verb == "DELETE"))
+    writes.note_changed(service(host))
+    writes.note_changed(writes.ADDED)
+
+
+def _packed(names: list[bytes], left: set[bytes], is_cut: bool) -> bytes:
+    """If they are too many, their folders stand for what is left, and then anything for all."""
+    changed = b"".join(map(path_digest, dict.fromkeys(names)))
+    if is_cut or len(changed) > MOST_WROTE - len(addition()):
+        changed = UNSEEN_FILES
+    while len(wrote := changed + b"".join(map(addition, sorted(left)))) > MOST_WROTE:
+        left = {[*with_folders(each), b""][1] for each in left}
     return wrote
 
 

@@ -14,11 +14,10 @@ import functools
 import gc
 import os
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
-from typing import Any, TypeVar
+from typing import Any, Protocol
 
-from slackwater.protocol.changes import digests_in, path_digest
 from slackwater.system import writes
 from slackwater.system.gate_page import Page
 from slackwater.system.imports import after_import
@@ -32,13 +31,14 @@ _DELETES = (
     "delete {}. Declare scope = 'worker' to run it once for a worker, or scope = 'process' if "
     "that is safe"
 )
-_CLEARS = (
-    "it can't resume, as its plugin or its call of `run` would clear {}, which its tasks have "
-    "changed, nor start over, as that could repeat what they did. The file was left as it is. "
-    "Check what they did, and submit a script for the rest"
-)
 
-T = TypeVar("T")
+
+class Guard(Protocol):
+    """See task/effects/kept_work.py."""
+
+    def has_file(self, path: str) -> bool: ...
+    def check(self, names: Iterable[str], clears: bool) -> None: ...
+    def guarding(self) -> contextlib.AbstractContextManager[None]: ...
 
 
 @dataclass(slots=True)
@@ -54,48 +54,33 @@ class _Teardown:
 
 
 _running: list[_Teardown] = []
-_kept: tuple[object, bytes] = None, b""  # the set-up that was loaded last, with what it must keep
-_keeping: set[bytes] = set()  # the digests, while that runs
+loaded: tuple[object, Guard] | None = None  # the set-up that was loaded last, if it has a guard
+kept_work: Guard | None = None  # while that runs
 
 
-def must_keep(name: bytes) -> bool:
-    names = (name, os.path.realpath(name), name + b"/") if _keeping else ()
-    return not _keeping.isdisjoint(map(path_digest, names)) and os.path.lexists(name)
+def must_keep(path: str) -> bool:
+    return kept_work is not None and kept_work.has_file(path)
 
 
-def with_kept(set_up: T, digests: bytes) -> T:
-    """What loads a plugin or a function of a script that resumes, and could not start over."""
-    global _kept
-    _kept = set_up, digests
-    return set_up
+def will_change(*names: str, clears: bool = False) -> None:
+    """Raises if this is a set-up that must keep one of these, which are no files."""
+    if kept_work is not None:
+        kept_work.check(names, clears)
 
 
 @contextlib.contextmanager
 def keeping(set_up: object) -> Iterator[None]:
-    """Within the block, emptying, replacing or removing a file that it must keep is refused."""
-    global _kept
-    (loaded, packed), _kept = _kept, (None, b"")
-    if loaded is not set_up:
+    global loaded, kept_work
+    last, loaded = loaded, None
+    if last is None or last[0] is not set_up:
         yield
         return
-    from slackwater.protocol.scripts import CannotResume
-
-    refused = list[bytes]()
-    _keeping.update(digests_in(packed))
-
-    def is_kept(name: bytes) -> bool:
-        if is_so := must_keep(name):
-            refused.append(name)
-        return is_so
-
-    _gate.slackwater_keep_through(_held := ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_char_p)(is_kept))
+    kept_work = last[1]
     try:
-        yield
+        with kept_work.guarding():
+            yield
     finally:
-        _gate.slackwater_keep_through(None)
-        _keeping.clear()
-        if refused:
-            raise CannotResume(_CLEARS.format(refused[0].decode(errors="replace")))
+        kept_work = None
 
 
 @contextlib.contextmanager

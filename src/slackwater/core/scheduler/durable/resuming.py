@@ -1,19 +1,26 @@
-"""Whether a script's next run resumes, starts over, or may do neither."""
+"""Whether a script's next run resumes, starts over, or may do neither.
+
+It starts over only if nothing would be left of what its tasks have done.
+"""
 
 from __future__ import annotations
 
+from collections.abc import Iterator
+from operator import itemgetter
 from typing import Any
 
 from msgspec.structs import replace
 
 from slackwater.core.scheduler.durable import Durable
+from slackwater.core.scheduler.durable.named import NamedBatch
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Task
+from slackwater.core.state.records import Job, Task
 from slackwater.core.state.stored import Shelf
 from slackwater.protocol.base import Cause
-from slackwater.protocol.changes import addition, additions_in, digests_in, reaches
+from slackwater.protocol.changes import addition, additions_in, digests_in, packed_addition, reaches
 from slackwater.protocol.scripts import MOST_CHANGED
 
+_MOST_GONE = 4096
 _MEANWHILE = "it had changed files or objects that its tasks may have been writing"
 
 
@@ -46,12 +53,15 @@ class Resuming:
         elif changed != script.changed and script.first_run <= script.runs:
             self._change(key, changed=changed)
 
-    def clearing(self, key: int, digests: bytes, added: bytes = b"") -> None:
+    def clearing(self, key: int, digests: bytes, added: bytes = b"", gone: bytes = b"") -> None:
         """What there is no room for counts as never cleared."""
         script = self._rows[key]
         cleared = b"".join(dict.fromkeys(digests_in(script.cleared + digests)))[:MOST_CHANGED]
         added = script.added if added in script.added else script.added + added
-        self._change(key, cleared=cleared, added=added if len(added) < MOST_CHANGED else addition())
+        added = added if len(added) < MOST_CHANGED else addition()
+        times = script.gone | dict.fromkeys(digests_in(gone), self._cluster.now)
+        latest = sorted(times.items(), key=itemgetter(1))[-_MOST_GONE:]
+        self._change(key, cleared=cleared, added=added, gone=dict(latest))
 
     def note_once(self, key: int, name: str) -> None:
         if not self._rows[key].once:
@@ -63,33 +73,60 @@ class Resuming:
         if script.removals or reaches(digests_in(script.changed), self.written(key)):
             self.undo(key, _MEANWHILE)
         script = self._rows[key]
-        if script.first_run <= script.runs or not (harm := self.harm(key, set())):
+        if script.first_run <= script.runs or not (harm := self.harm(key)):
             return ""
         return (
             f"It can't resume, as {script.undone}, and starting over could repeat {harm}. Check "
             "what that did, and submit a script for the rest"
         )
 
-    def harm(self, key: int, also_cleared: set[bytes]) -> str:
+    def harm(self, key: int) -> str:
         """What starting over could repeat."""
         if once := self._begun_once(key):
             return f"the `once` task {once}"
-        adder = self._adder(key, also_cleared.union(digests_in(self._rows[key].cleared)))
-        return adder and f"the rows or requests of {adder}, which the script was not seen to clear"
+        script = self._rows[key]
+        cleared = set(digests_in(script.cleared))
+        if name := self.leftover(key, script.runs + 1, cleared):
+            return f"the task {name}, whose changes the script was not seen to clear"
+        is_left = any(map(cleared.isdisjoint, additions_in(script.added)))
+        return "changes of its earlier run that the script was not seen to clear" * is_left
 
-    def adds(self, key: int) -> bool:
-        """Whether that task was seen to do what a repeat would add to."""
-        return bool(additions_in(self._cluster.wrote.get(key, b"")))
+    def leftover(self, key: int, run: int, cleared: set[bytes]) -> str:
+        """A task before that run with a change that is neither gone nor among those."""
+        record, gone = self._durable.named.records.get(key), self._rows[key].gone
+        batches = [each for each in (record.batches.values() if record else ()) if each.run < run]
+        for named, task, changes in self._changes(batches):
+            if not any(each in cleared or gone.get(each, 0) > named.at for each in changes):
+                return task.name
+        return ""
 
-    def _adder(self, key: int, cleared: set[bytes]) -> str:
-        """Something that has added to what the script does not clear."""
-        record, wrote = self._durable.named.records.get(key), self._cluster.wrote
-        for named in record.batches.values() if record else ():
-            for each in filter(wrote.__contains__, named.batch.keys):
-                if any(map(cleared.isdisjoint, additions_in(wrote[each]))):
-                    return f"the task {self._cluster.tasks[each].name}"
-        is_left = any(map(cleared.isdisjoint, additions_in(self._rows[key].added)))
-        return "its earlier run" if is_left else ""
+    def _changes(self, batches: list[NamedBatch]) -> Iterator[tuple[NamedBatch, Task, list[bytes]]]:
+        """Each as in `additions_in`. An append of Dask's may have been made and not reported."""
+        reported, appends = set[Job](), list[tuple[NamedBatch, Task]]()
+        for named in batches:
+            for task, _, _ in self._durable.named.tasks_in(named):
+                for each in additions_in(self._cluster.wrote.get(task.key, b"")):
+                    reported.add(named.job)
+                    yield named, task, each
+                if task.has_effect and not (named.notes or task.is_repeatable):
+                    yield named, task, []  # an earlier release did not list them
+                if task.made and task.options and task.options.opens and not task.is_repeatable:
+                    appends.append((named, task))
+        for named, task in appends:
+            for target in () if named.job in reported else named.job.targets or [""]:
+                yield (
+                    named,
+                    task,
+                    additions_in(addition(target.encode(errors="surrogateescape")))[0],
+                )
+
+    def note_unrecorded(self, key: int, wrote: bytes) -> None:
+        """Of a task that its record lacks."""
+        script = self._rows[key]
+        if addition() not in script.added and (changes := additions_in(wrote)):
+            cleared = set(digests_in(script.cleared))
+            if left := b"".join(map(packed_addition, filter(cleared.isdisjoint, changes))):
+                self.clearing(key, b"", left)
 
     def is_spent(self, task: Task) -> bool:
         """Whether it is marked `once`, and may have begun."""

@@ -80,10 +80,9 @@ class Heritage:
         self._acting: set[Task] = set()  # running, and known to have had an effect
         self._stopped: dict[int, set[int]] = {}  # the keys of those whose time ran out, by script
         self._orphaned: set[tuple[int, str]] = set()  # those that then raised, with their scripts
-        self._set_up_cleared: dict[int, set[bytes]] = {}  # by script, until a restart
         self._resuming = Resuming(engine.cluster, durable)
         engine.printing.heir, engine.keeping.set_up_wrote = self._heir, self._set_up_wrote
-        engine.keeping.on_acted = self._acted
+        engine.keeping.on_acted, engine.keeping.on_unrecorded = self._acted, self._unrecorded
 
     def _heir(self, key: int) -> Session | None:
         task = self._cluster.tasks.get(key)
@@ -124,12 +123,18 @@ class Heritage:
 
     def _set_up_wrote(self, session: Session, wrote: bytes) -> None:
         for script in self._restartable(session):
+            if not self.is_own(script, session):
+                continue
             changed, written = digests_in(before_additions(wrote)), self._resuming.written(script)
-            cleared = [each[0] for each in additions_in(wrote) if each]
-            self._set_up_cleared.setdefault(script, set()).update(cleared)
-            if self.is_own(script, session) and reaches(changed, written):
-                self._resuming.clearing(script, b"".join(cleared))
+            cleared = b"".join(e[0] for e in additions_in(wrote) if e and e[0] not in written)
+            if cleared:
+                self._resuming.clearing(script, cleared, gone=cleared)
+            if reaches(changed, written):
                 self._resuming.undo(script, BY_SET_UP)
+
+    def _unrecorded(self, session: Session, wrote: bytes) -> None:
+        for script in self._restartable(session):
+            self._resuming.note_unrecorded(script, wrote)
 
     def _acted(self, task: Task) -> None:
         for each in task, *elders(self._cluster, task):
@@ -209,27 +214,22 @@ class Heritage:
         return index
 
     def past(self, script: int, run: int) -> Generator[None, None, Past]:
-        keys, effects, adder, notes = list[int](), array("q"), "", dict[bytes, None]()
+        keys, effects, notes = list[int](), array("q"), dict[bytes, None]()
         for count, (named, tasks) in enumerate(self._standing(script, run)):
             notes[named.notes] = None
             for task, _, _ in tasks:
                 keys.append(task.key)
                 if self._had_effect(task):
                     effects.append(task.key)
-                    if not (adder or task.is_repeatable) and (self._adds(task) or not named.notes):
-                        adder = task.name
             if len(named.batch.keys) > 100 or count % 100 == 99:
                 yield
         packed = array("q", sorted(keys)).tobytes(), effects.tobytes()
-        return Past(*packed, adder, [*filter(None, notes)], self.undone(script, run))
+        may_start_over = not self._resuming.harm(script)
+        return Past(*packed, may_start_over, [*filter(None, notes)], self.undone(script, run))
 
     def _had_effect(self, task: Task) -> bool:
         is_declared = (task.made and task.is_writer) or self._resuming.is_spent(task)
         return is_declared or task.has_effect or task.key in self._cluster.wrote
-
-    def _adds(self, task: Task) -> bool:
-        is_append = task.options is not None and task.options.opens
-        return is_append or self._resuming.adds(task.key)
 
     def changed(self, script: int, sent: list[int]) -> Changed:
         record = self._named.records.get(script)
@@ -253,10 +253,9 @@ class Heritage:
         return [(index.changers or {}).get(each, []) for each in asked]
 
     def at_risk(self, script: int) -> Changed:
-        """Its set-up is taken to clear what it did before."""
-        cleared = self._set_up_cleared.get(script, set())
-        written = self._resuming.written(script) if self._resuming.harm(script, cleared) else set()
-        kept = written if len(written) < MOST_AT_RISK else written & cleared
+        """If that is too much, its set-up is taken to clear only what it did before."""
+        written, cleared = self._resuming.written(script), self._scripts.all[script].cleared
+        kept = written if len(written) < MOST_AT_RISK else written & {*digests_in(cleared)}
         return Changed(b"".join(sorted(kept)), False)
 
     def undone(self, script: int, run: int) -> str:
@@ -346,8 +345,6 @@ class Heritage:
             self._stopped.pop(script, None)
             self._orphaned = {each for each in self._orphaned if each[0] != script}
             self._lifecycle.chores.start(self._named.let_go(self._named.records.pop(script)))
-        for script in [each for each in self._set_up_cleared if each not in self._scripts.live]:
-            del self._set_up_cleared[script]
         for script in list(self._held):
             stored, lacks_room = self._scripts.all[script], self._engine.capacity.holds_any_back
             has_begun = stored.runner and stored.runs > self._lost[script]

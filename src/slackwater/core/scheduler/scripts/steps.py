@@ -70,9 +70,12 @@ class Scripts:
             case steps.Undone(key, runner, why):
                 self._check_runner(key, runner)
                 self.drivers.resuming.undo(key, why)
-            case steps.Clearing(key, runner, digests, added):
+            case steps.Clearing(key, runner, digests, added, gone):
                 self._check_runner(key, runner)
-                self.drivers.resuming.clearing(key, digests, added)
+                self.drivers.resuming.clearing(key, digests, added, gone)
+            case steps.Leftover(key, runner, run):
+                self._check_runner(key, runner)
+                return self.drivers.resuming.leftover(key, run, set())
             case steps.Changing(key, runner, digests):
                 self._check_runner(key, runner)
                 self.drivers.resuming.changing(key, digests)
@@ -155,8 +158,8 @@ class Scripts:
         self._check_runner(key, step.runner)
         script = self._rows.all[key]
         undone = script.undone if script.first_run >= script.runs else ""
-        start = self._output.size(key)
-        return steps.Permit(script.job, script.runs, start, script.reason, script.restarts, undone)
+        run = script.job, script.runs, self._output.size(key), script.reason, script.restarts
+        return steps.Permit(*run, undone, script.first_run)
 
     def _is_runner(self, key: int, runner: int) -> bool:
         return key in self._rows.live and 0 != runner == self._rows.all[key].runner

@@ -44,6 +44,7 @@ class Keeping:
         self._missed: list[Done] = []
         self.set_up_wrote: Callable[[Session, bytes], None] = lambda *_: None  # see Heritage
         self.on_acted: Callable[[Task], None] = lambda _: None  # likewise
+        self.on_unrecorded: Callable[[Session, bytes], None] = lambda *_: None  # likewise
 
     def keep(self, task: Task, done: Done) -> None:
         """Its checksum has just been accepted. Past ALWAYS_KEPT_BYTES, an unmarked one is kept
@@ -106,10 +107,13 @@ class Keeping:
         cluster = self._cluster
         if task.options is not None and task.options.sets_up:
             return self.set_up_wrote(task.group.session, wrote)
-        for each in (task, *elders(cluster, task)) if cluster.recorded else ():
+        line = (task, *elders(cluster, task)) if cluster.recorded else ()
+        if not (recorded := [each for each in line if each.batch.key in cluster.recorded]):
+            self.on_unrecorded(task.group.session, wrote)
+        for each in recorded:
             known = cluster.wrote.get(each.key, b"")
             new = wrote if len(known) < MOST_WROTE else _ANYTHING
-            if each.batch.key in cluster.recorded and new not in known:
+            if new not in known:
                 self._facts.record(each.result, Fact.WROTE, new)
 
     def _pass_up(self, task: Task, traces: int) -> None:

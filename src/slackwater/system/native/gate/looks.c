@@ -31,8 +31,9 @@ const char *note_look(enum look kind, int folder, const char *path) {
 EXPORT void slackwater_note_look(const char *entry) { list_path(&page->looks, entry); }
 
 void note_opening_look(int folder, const char *path, int flags) {
-    if (!(flags & (O_WRONLY | O_TRUNC | O_EXCL)) && (flags & O_TMPFILE) != O_TMPFILE)
-        note_look(flags & O_PATH ? FINDS : READS, folder, path);
+    if (flags & (O_WRONLY | O_TRUNC | O_EXCL) || (flags & O_TMPFILE) == O_TMPFILE) return;
+    note_look(flags & O_PATH ? FINDS : READS, folder, path);
+    if (!is_away && !(flags & (O_PATH | O_DIRECTORY))) announce_read(folder, path);
 }
 
 /* libc lists these folders with no call that is seen. */

@@ -57,14 +57,19 @@ static int is_older_than_task(int folder, const char *path) {
     return born.tv_sec * 1000000000 + born.tv_nsec < page->began;
 }
 
-static int (*is_kept)(const char *name); /* see `keeping` in task/plugins/claims.py */
+static int (*is_kept)(const char *name, int clears); /* see task/effects/kept_work.py */
 
-EXPORT void slackwater_keep_through(int (*function)(const char *)) { is_kept = function; }
+EXPORT void slackwater_keep_through(int (*function)(const char *, int)) { is_kept = function; }
+
+int must_keep(int folder, const char *path, int clears) {
+    char name[PATH_MAX];
+    return is_kept && !inside && find_name(folder, path, name) && is_kept(name, clears) && (errno = EEXIST);
+}
 
 /* Comes before the call, which is refused if this is true. */
 int meets_claim(int folder, const char *path, enum change how) {
     char name[PATH_MAX], link[PATH_MAX];
-    if (is_kept && !inside && how != ADDITION && find_name(folder, path, name) && is_kept(name)) return errno = EEXIST, 1;
+    if (how != ADDITION && must_keep(folder, path, 1)) return 1;
     if (!is_teardown()) return 0;
     if (!find_name(folder, path, name) || !could_hold_rows(name)) return 0;
     if (page->has_rows == REPEATING) return how == REMOVAL && is_older_than_task(folder, path) && (errno = EEXIST);
