@@ -10,7 +10,6 @@ from slackwater.dask_compat.batches import arrays
 zarr = pytest.importorskip("zarr")
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/long-nanquantiles-change-their-order.md")
 def test_several_quantiles_along_a_long_axis_keep_their_order(client, tmp_path, monkeypatch):
     monkeypatch.setattr(arrays, "LEAST_LARGE", 1000)
     monkeypatch.setattr(arrays, "slot_memory", lambda: 400_000)

@@ -25,6 +25,7 @@ from slackwater.dask_compat.diverting import divert
 from slackwater.dask_compat.exchanges.switch import is_on, slot_memory
 from slackwater.dask_compat.twins import stands_for
 
+_DASKS_LONGEST_AXIS = 1000  # along which it finds a `nanquantile` without NumPy's
 LEAST_LARGE = 32 * MIB  # no worker finds a smaller chunk too large
 MOST_WHOLE = 1 / 3  # of a slot's memory
 PIECE = 1 / 16  # likewise
@@ -200,14 +201,17 @@ def _choice(original: Any, a: Any, *args: Any, **kwargs: Any) -> Any:
     if given.get("axis") is None or not given.get("out") is given.get("weights") is None:
         return made
     others = np.delete(np.arange(a.ndim), given["axis"]).tolist()
-    if (
-        original.__name__ == "nanquantile"
-        and np.ndim(given["q"])
-        and others != [*range(a.ndim - 1)]
-    ):
-        return made  # NumPy's is then in another order, which later sums would show
+    if original.__name__ == "nanquantile" and not _is_in_c_order(a, others, given):
+        return made  # later sums would show the difference
     pieces = _in_pieces(a, others)
     return made if pieces is a else _in_place_of(made, original(pieces, *args, **kwargs))
+
+
+def _is_in_c_order(a: Any, other_axes: list[int], given: dict[str, Any]) -> bool:
+    """Whether `nanquantile`'s blocks are. NumPy's are not, if there are several quantiles."""
+    is_short = other_axes == [*range(a.ndim - 1)] and a.shape[-1] <= _DASKS_LONGEST_AXIS
+    is_dasks = is_short and given.get("method", "linear") == "linear" and np.ndim(given["q"]) == 1
+    return is_dasks or not np.ndim(given["q"])
 
 
 def _in_place_of(made: Any, equal: Any) -> Any:
