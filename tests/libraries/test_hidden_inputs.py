@@ -12,10 +12,6 @@ import pytest
 from tests.libraries.databases import execute, postgres
 
 
-def is_open(name):
-    return pytest.mark.xfail(strict=True, reason=f"journal/bugs/{name}.md")
-
-
 @pytest.fixture
 def uri(tmp_path):
     with closing(sqlite3.connect(tmp_path / "shop.db")) as link:
@@ -24,7 +20,6 @@ def uri(tmp_path):
     return f"sqlite:///{tmp_path}/shop.db"
 
 
-@is_open("wrapped-reader-hides-a-writes-input")
 @pytest.mark.parametrize("annotation", ["once", "repeatable"])
 def test_an_annotated_reader_is_seen(default, uri, annotation):
     with dask.annotate(**{annotation: True}):
@@ -33,7 +28,6 @@ def test_an_annotated_reader_is_seen(default, uri, annotation):
         rows.to_sql("orders", uri, if_exists="replace", compute=False)
 
 
-@is_open("wrapped-reader-hides-a-writes-input")
 def test_text_files_that_share_a_partition_are_seen(default, tmp_path):
     (tmp_path / "a.txt").write_text("a\n")
     lines = db.read_text(f"{tmp_path}/*.txt", files_per_partition=2)
@@ -43,7 +37,6 @@ def test_text_files_that_share_a_partition_are_seen(default, tmp_path):
     assert (tmp_path / "a.txt").exists()
 
 
-@is_open("partition-hides-a-writes-input")
 @pytest.mark.parametrize(("read", "written"), [("events", "early"), ("early", "events")])
 def test_a_table_and_its_partition_have_the_same_rows(default, read, written):
     with postgres() as blank:
@@ -56,8 +49,14 @@ def test_a_table_and_its_partition_have_the_same_rows(default, read, written):
             rows.to_sql(written, uri, if_exists="replace", compute=False)
 
 
-@is_open("views-word-refuses-a-write")
 def test_a_views_column_may_have_the_targets_name(default, uri):
     rows = dd.read_sql_table("totals", uri, "id", npartitions=2)
-    rows.to_sql("revenue", uri, if_exists="replace")
+    for _ in range(2):  # so that it is there to be replaced
+        rows.to_sql("revenue", uri, if_exists="replace")
     assert len(dd.read_sql_table("revenue", uri, "id", npartitions=1)) == 40
+
+
+def test_a_views_text_is_read_if_its_planner_cannot_be_asked(default, uri):
+    rows = dd.read_sql_table("totals", uri, "id", npartitions=2, engine_kwargs={"echo": False})
+    with pytest.raises(ValueError, match="you are reading"):
+        rows.to_sql("orders", uri, if_exists="replace", compute=False)

@@ -77,6 +77,7 @@ def install() -> None:
     after_import("dask.dataframe.io.hdf", hdf.install)
     after_import("dask.dataframe.dask_expr.io.parquet", hiding.install_for_parquet)
     after_import("dask.bag.text", hiding.install_for_text)
+    after_import("dask.dataframe.io.json", hiding.install_for_text)
     after_import("fsspec.implementations.local", hiding.install_for_disks)
     after_import("fsspec.config", job_stores.install)
     listings.install()

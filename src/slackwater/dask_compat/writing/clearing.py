@@ -18,7 +18,7 @@ from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.exchanges.switch import runs_exchanges
 from slackwater.dask_compat.writing import arrays
 from slackwater.dask_compat.writing.drafts import is_disk
-from slackwater.dask_compat.writing.inputs import Database, Inputs, Place, reads_table, zarr_place
+from slackwater.dask_compat.writing.inputs import Database, Inputs, Place, zarr_place
 from slackwater.dask_compat.writing.servers import (
     check_is_the_tasks_store,
     is_one_database,
@@ -149,10 +149,14 @@ def _check_clearing(cleared: Place, sources: list[Any]) -> None:
 
 def before_table(frame: Any, written: Database, schema: str | None, table: str) -> None:
     """Before `to_sql` replaces it."""
-    inputs = Inputs([frame.expr])
-    for query, read in inputs.queries:
+    from slackwater.dask_compat.writing.tables import reads_table
+
+    by_source: dict[str, tuple[Database, list[Any]]] = {}
+    for query, read in Inputs([frame.expr]).queries:
+        by_source.setdefault(repr(read), (read, []))[1].append(query)
+    for read, queries in by_source.values():
         if is_one_database(written.uri, read.uri) and reads_table(
-            query, read, written, schema, table
+            queries, read, written, schema, table
         ):
             raise ValueError(
                 f"Cannot replace a table that you are reading from in the same task graph: that "

@@ -28,7 +28,7 @@ def install_for_disks(module: Any) -> None:
 
 
 def install_for_text(module: Any) -> None:
-    """Changes `dask.bag.text`, which opens files only to read them."""
+    """Changes a module of Dask's that finds whole files with `open_files`."""
     original = module.open_files
 
     def open_files(*args: Any, **kwargs: Any) -> Any:

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import os
-import re
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from typing import Any, NamedTuple
@@ -15,6 +14,7 @@ from dask.highlevelgraph import HighLevelGraph, Layer
 from dask.task_spec import DataNode, Task
 
 from slackwater.dask_compat.expansion.folded import Each, Unfolding
+from slackwater.dask_compat.marks import Marked
 from slackwater.dask_compat.writing import arrays
 from slackwater.dask_compat.writing.arguments import MOST_ITEMS, calls_in
 from slackwater.dask_compat.writing.drafts import beneath, is_disk
@@ -47,12 +47,12 @@ class Inputs:
 
     def _look(self, value: Any) -> Iterable[Any]:
         """Notes it if it is an input. Gives what is inside it."""
-        from fsspec.core import OpenFile
+        from fsspec.core import OpenFile, OpenFiles
 
         kind = type(value)
         if kind is tuple and value and callable(value[0]):
             return self._look_at_call(value[0], list(value[1:]))
-        if kind in (list, tuple):
+        if kind in (list, tuple, OpenFiles):
             is_data = len(value) > MOST_ITEMS and Inputs(value[:1]).is_empty
             return () if is_data else value
         if kind is dict:
@@ -63,6 +63,8 @@ class Inputs:
             return [each for call in calls_in(value, {}) for each in self._look_at_call(*call)]
         if kind is DataNode:
             return [value.value]
+        if kind is Marked:
+            return [value.__wrapped__]
         if kind is Each:
             return [value.values]
         if kind is partial:
@@ -111,6 +113,8 @@ class Inputs:
 
         readers: list[Any] = [each for each in (function, *args) if callable(each)]
         for reader in readers:
+            while type(reader) is Marked:
+                reader = reader.__wrapped__
             match name_of(reader):
                 case "dask.dataframe.io.parquet.core.ParquetFunctionWrapper":
                     self.files += _planned(reader.fs, args)
@@ -158,62 +162,6 @@ def _place_of_fragment(wrapper: Any) -> Place:
     from fsspec.implementations.arrow import ArrowFSWrapper
 
     return ArrowFSWrapper(wrapper.fragment.filesystem), wrapper.fragment.path
-
-
-def reads_table(
-    query: Any, read: Database, written: Database, schema: str | None, table: str
-) -> bool:
-    """Both are one database. Any SQL text, a view's too, may read a table that it has as a word."""
-    import sqlalchemy as sa
-
-    word = _word(table)
-    for each in (parts := list(sa.sql.visitors.iterate(query))):
-        if isinstance(each, sa.TableClause) and each.name.lower() == table.lower():
-            both = schema or _schema_of(written, table), each.schema or _schema_of(read, each.name)
-            if None in both or both[0] == both[1]:
-                return True
-        elif isinstance(each, sa.TextClause) and word.search(each.text):
-            return True
-    texts = [each.text for each in parts if isinstance(each, sa.TextClause)]
-    texts += (each.fullname for each in parts if isinstance(each, sa.TableClause))
-    return any(map(word.search, _views_in(texts, written)))
-
-
-def _views_in(texts: list[str], database: Database) -> list[str]:
-    """The definitions of the views that these name, and of those that those name."""
-    import sqlalchemy as sa
-
-    engine = sa.create_engine(database.uri, **database.options or {})
-    try:
-        catalogue, found = sa.inspect(engine), dict[tuple[str | None, str], str]()
-        schemas = catalogue.get_schema_names()
-        for text in (unread := list(texts)):  # grows as we go
-            for schema in [None, *(each for each in schemas if _word(each).search(text))]:
-                for view in catalogue.get_view_names(schema):
-                    if (schema, view) not in found and _word(view).search(text):
-                        found[schema, view] = catalogue.get_view_definition(view, schema)
-                        unread.append(found[schema, view])
-        return list(found.values())
-    finally:
-        engine.dispose()
-
-
-def _word(name: str) -> re.Pattern[str]:
-    return re.compile(rf"(?<!\w){re.escape(name)}(?!\w)", re.IGNORECASE)
-
-
-def _schema_of(database: Database, table: str) -> str | None:
-    """The one that a bare name stands for, or None if it may be any on the search path."""
-    import sqlalchemy as sa
-
-    if database.options is None:
-        return None
-    engine = sa.create_engine(database.uri, **database.options)
-    try:
-        default = (tables := sa.inspect(engine)).default_schema_name
-        return default if tables.has_table(table, default) or not tables.has_table(table) else None
-    finally:
-        engine.dispose()
 
 
 def zarr_place(store: Any, inner: str | None = None, options: Any = None) -> Place | None:
