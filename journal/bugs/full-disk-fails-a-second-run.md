@@ -1,0 +1,8 @@
+# A full spill disk fails a second run
+
+Status: open
+
+- **Found by:** an independent test of the operator's tools
+- **Showed as:** Six tasks wrote a file each, and returned results that were not saved. Their worker was lost, and one of the other two had a full spill disk. The three second runs there failed with `DataLost`, quoting `No space left on device`, though the user's own disk had room.
+- **Cause:** A second run's private copies are in the spill folder (`task/effects/tracking.py`). That disk's error reaches the task as its own, and any exception of a second run is final.
+- **Test:** `tests/cluster/test_one_bad_disk.py::test_a_second_run_leaves_a_worker_that_has_no_room_for_its_private_copies`
