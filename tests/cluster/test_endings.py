@@ -1,6 +1,7 @@
 """A task process loses nothing that its tasks have left, and shares what set-up has made."""
 
 import atexit
+import collections
 import ctypes
 import decimal
 import gzip
@@ -170,6 +171,21 @@ def test_only_one_task_at_a_time_has_a_lock_that_set_up_made(tmp_path, owner, ki
         owner().lock = getattr(threading, kind)()
 
     assert sum(in_two_slots(set_up, lambda: owner().lock.acquire(False), tmp_path)) == 1
+
+
+@pytest.mark.parametrize("where", ["tuple", "named", "default"])
+def test_a_lock_in_a_tuple_keeps_other_tasks_out(tmp_path, where):
+    def set_up():
+        lock, pair = threading.Lock(), collections.namedtuple("Pair", "name lock")
+        holders = {"tuple": (0, (lock,)), "named": pair("", lock), "default": lambda it=lock: it}
+        get_worker().holder = holders[where]
+
+    def take():
+        held = get_worker().holder
+        lock = held() if where == "default" else held.lock if where == "named" else held[1][0]
+        return lock.acquire(False)
+
+    assert sum(in_two_slots(set_up, take, tmp_path)) == 1
 
 
 def test_each_process_has_its_own_copy_of_a_librarys_lock(tmp_path):

@@ -24,6 +24,7 @@ from slackwater.task.process.imports import is_installed, is_library
 
 MOST_MEMBERS = 1_000  # that are searched of one object
 _PLAIN = {int, float, str, bytes, bool, type(None)}
+_DEFAULTS = "__defaults__", "__kwdefaults__"
 
 _Put = Callable[[Any, Any], object]  # replaces the member of that name
 
@@ -52,6 +53,12 @@ def search(owners: list[object], first: int) -> Iterator[tuple[int, Any, Any, _P
                     due.append((within(place, name), value))
 
 
+def is_tuple(value: object) -> bool:
+    """A plain or a named one, which its members are enough to make again."""
+    kind = type(value)
+    return kind is tuple or (issubclass(kind, tuple) and "_fields" in vars(kind))
+
+
 def within(place: int, name: object) -> int:
     return xxh3_64_intdigest(ascii(type(name) in _PLAIN and name).encode(), place)
 
@@ -61,7 +68,7 @@ def _members(owner: Any, is_users: Callable[[str], bool]) -> Iterator[tuple[Any,
     if issubclass(kind, dict):
         items = list(islice(dict.items(owner), MOST_MEMBERS))
         yield from ((*each, functools.partial(dict.__setitem__, owner)) for each in items)
-    elif kind in (list, tuple):
+    elif kind is list or is_tuple(owner):
         yield from ((*each, getattr(owner, "__setitem__", None)) for each in enumerate(owner))
     elif kind is CellType:
         with contextlib.suppress(ValueError):  # it is empty
@@ -77,6 +84,7 @@ def _attributes(
 ) -> Iterator[tuple[Any, Any, _Put | None]]:
     if (kind := type(owner)) is FunctionType:
         yield from [("closure", owner.__closure__, None), ("globals", owner.__globals__, None)]
+        yield from [(e, it, owner.__setattr__) for e in _DEFAULTS if (it := getattr(owner, e))]
     elif issubclass(kind, type):
         put = functools.partial(type.__setattr__, owner)
         yield from [(name, value, put) for name, value in vars(owner).items()]

@@ -22,7 +22,7 @@ from xxhash import xxh3_64_intdigest
 
 from slackwater.system.linux import memfd_create
 from slackwater.task import worker
-from slackwater.task.process.belongings import search, within
+from slackwater.task.process.belongings import MOST_MEMBERS, is_tuple, search, within
 
 PAUSE_SECONDS = 0.002
 LOCKS: tuple[type, ...] = type(threading.Lock()), type(threading.RLock())
@@ -150,18 +150,29 @@ class WorkerCount(count):  # type: ignore[type-arg]
 
 
 def share(owners: list[object], set_up: str = "") -> None:
-    """Replaces those within them. Of a `set_up` that processes may repeat, only the locks."""
+    """Replaces those within them, and the tuples that have any.
+
+    Of a `set_up` that processes may repeat, only the locks."""
     first = xxh3_64_intdigest(os.fsencode(set_up) or os.urandom(8))
-    searched = islice(search(owners, first), MOST_SEARCHED)
+    searched = list(islice(search(owners, first), MOST_SEARCHED))
     kinds: dict[type, Any] = dict.fromkeys(LOCKS, WorkerLock)
     if not set_up:
         kinds[count] = WorkerCount
     found = [each for each in searched if type(each[2]) in (*kinds, threading.Condition)]
     # A thread that waited for such a condition would keep the byte meanwhile.
     waited_on = {id(vars(it)["_lock"]) for *_, it, _ in found if type(it) is threading.Condition}
-    for place, name, value, put in found:
-        if (kind := kinds.get(type(value))) and put and id(value) not in waited_on:
-            put(name, _shared.setdefault(id(value), kind(value, within(place, name))))
+    new = {
+        id(value): _shared.setdefault(id(value), kind(value, within(place, name)))
+        for place, name, value, _ in found
+        if (kind := kinds.get(type(value))) and id(value) not in waited_on
+    }
+    for *_, value, _ in reversed(searched) if new else ():  # inner tuples first
+        if is_tuple(value) and not new.keys().isdisjoint(map(id, value[:MOST_MEMBERS])):
+            members = (new.get(id(each), each) for each in value)
+            new.setdefault(id(value), tuple.__new__(type(value), members))
+    for _, name, value, put in searched if new else ():
+        if put and id(value) in new:
+            put(name, new[id(value)])
 
 
 def after_fork() -> None:
