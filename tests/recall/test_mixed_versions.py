@@ -1,5 +1,6 @@
 """The scheduler compares the modules that a job's tasks have imported from their own disks."""
 
+import os
 from types import SimpleNamespace
 
 import dask
@@ -8,6 +9,7 @@ import pytest
 from slackwater import Event
 from slackwater.core.scheduler.tasks.versions import mixture
 from slackwater.protocol.kits import Imported
+from slackwater.system import module_copies, writes
 
 from .test_old_answers import idle, is_told  # noqa: F401
 
@@ -57,3 +59,40 @@ def test_a_worker_that_first_imports_a_module_after_a_deployment_mixes_no_job(id
         assert job.result() == [1, 1]
     else:
         assert is_told(job) and str(path) in str(job.exception())
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_a_worker_with_no_room_for_copies_mixes_no_job(idle, is_replaced):  # noqa: F811
+    def read(*_):
+        return __import__("old_rates").RATE
+
+    def pause(_):
+        Event("imported").set()
+        Event("edited").wait()
+
+    (path := idle.modules / "old_rates.py").write_text("RATE = 1")
+    idle.start()
+    (uploads,) = idle.client.submit(lambda: module_copies.uploads[:1]).result()
+    os.makedirs(uploads, exist_ok=True)
+    open(f"{uploads}/imported", "x").close()  # so no folder can be made there
+    first = dask.delayed(read)()
+    paused = dask.delayed(pause)(first)
+    job = idle.client.compute([first, dask.delayed(read)(paused)], optimize_graph=False)
+    Event("imported", idle.client).wait()
+    path.write_text("RATE = 22")
+    (idle.modules / "notes.txt").touch()
+    if is_replaced:  # by a later job, which needs the new version
+        later = idle.client.submit(read, 0, priority=100)
+        idle.await_arrival(later)
+    Event("edited", idle.client).set()
+    assert job[0].result() == 1
+    assert (is_replaced and is_told(job[1])) or job[1].result() == 1
+
+
+def test_a_worker_can_see_that_a_copy_waits_for_its_disk(tmp_path, monkeypatch):
+    page, seen = SimpleNamespace(disk_calls=0), []
+    monkeypatch.setattr(writes, "page", page)
+    monkeypatch.setattr(module_copies, "pid", os.getpid())
+    monkeypatch.setattr(os, "utime", lambda *_, **__: seen.append(page.disk_calls))
+    module_copies.Copies(str(tmp_path)).add("/code/rates.py", 1, b"RATE = 1", 2)
+    assert (seen, page.disk_calls) == ([1], 2)
