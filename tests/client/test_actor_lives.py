@@ -131,13 +131,14 @@ def test_its_client_outlasts_anothers_call(cluster, client, desk):
     assert desk.do(lambda self: (self.four + 1).compute()).result(60) == 5
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ModuleNotFoundError, reason="journal/bugs/actor-loses-its-jobs-packages.md"
-)
 def test_it_keeps_the_packages_that_it_was_made_with(client, tmp_path):
     (module := tmp_path / "desks_shop.py").write_text("name = 'north'")
     with client.job_environment(packages=module):
         desk = client.submit(Desk, actor=True).result(60)
+    assert desk.do(lambda _: __import__("desks_shop").name).result(60) == "north"
+    module.write_text("name = 'south'")
+    with client.job_environment(packages=module):
+        assert desk.do(lambda _: __import__("desks_shop").name).result(60) == "south"
     assert desk.do(lambda _: __import__("desks_shop").name).result(60) == "north"
 
 

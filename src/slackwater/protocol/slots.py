@@ -70,6 +70,7 @@ class Context(Record):
     is_for_call: bool = False  # in a base; or else it is for plugins
     is_home: bool = False  # it is a base, though this is for an ordinary task
     edition: bytes = b""  # as in its Kit
+    lacks_room: bool = False  # its `refusal` is this disk's, so another worker may run the task
 
 
 Equipment = tuple[int, tuple[int, ...]]  # a task's slots, and the numbers of its GPUs

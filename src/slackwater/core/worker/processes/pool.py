@@ -148,6 +148,8 @@ class Pool:
         outfit = self._outfit_with(process, task)
         process.is_spent |= process.outfit not in (None, outfit) or process.runs_script
         process.is_spent |= task.run.alone
+        if task.run.alone:
+            process.packages = self.files.packages_of(task.run)
         process.outfit = outfit
 
     def reserve_for_client(self, process: Process) -> None:

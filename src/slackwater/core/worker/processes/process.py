@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from enum import StrEnum
 
 from slackwater.core.worker.effects import Copy
-from slackwater.core.worker.files import Outfit
+from slackwater.core.worker.files import Code, Outfit
 from slackwater.core.worker.processes.accounts import Account
 from slackwater.core.worker.records import Task
 from slackwater.protocol.base import Failure, session_of
@@ -47,6 +47,7 @@ class Process(Account):
     was_up: bool = False
     shrunk: bool = True  # it has run nothing since it started or last shrank
     context: Context | None = None  # the latest that it was given
+    packages: Code = ()  # that its actor was made with
     # What decides which tasks it suits.
     line: int = 0  # the number of the line that it descends from, or has come to serve
     epoch: int = 0  # the latest of the worker's set-ups that it has inherited

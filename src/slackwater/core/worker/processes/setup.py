@@ -10,7 +10,7 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
-from slackwater.core.worker.files import EVERYONE, Code, Files
+from slackwater.core.worker.files import EVERYONE, Code, Files, with_packages
 from slackwater.core.worker.processes.line import TURN_SECONDS, Common, Line
 from slackwater.core.worker.processes.process import Process
 from slackwater.core.worker.processes.tree import Tree
@@ -109,6 +109,10 @@ class SetUp:
 
     def context(self, process: Process, run: Run) -> Context:
         context = self._context(process, run)
+        if process.packages:
+            context = replace(context, code=with_packages(context.code, process.packages))
+        if context.refusal and self._files.is_refused(run):
+            context = replace(context, lacks_room=True)
         edition = self._files.edition_of(run)
         return context if edition == context.edition else replace(context, edition=edition)
 
