@@ -67,9 +67,7 @@ def prefer_bad(client, *call):
     return client.submit(*call, workers=["bad"], allow_other_workers=True, pure=False)
 
 
-@pytest.mark.parametrize(
-    "disk", ["", pytest.param(NO_ROOM, marks=bug("full-disk-mixes-a-modules-versions"))], ids=bool
-)
+@pytest.mark.parametrize("disk", ["", NO_ROOM], ids=bool)
 def test_an_edit_reaches_no_job_that_had_imported_the_module_on_that_worker(fleet, disk):
     def rate(_, gate=None):
         found = __import__("workers_rates").RATE
@@ -89,7 +87,6 @@ def test_an_edit_reaches_no_job_that_had_imported_the_module_on_that_worker(flee
     assert "workers_rates.py" in str(last.exception(60)) or last.result() == 1
 
 
-@bug("hung-disk-hangs-an-import")
 def test_a_task_that_imports_its_users_module_outlasts_a_hung_disk(fleet, monkeypatch):
     (fleet.folder / "clients_rates.py").write_text("def rate(): return 1")
     monkeypatch.syspath_prepend(fleet.folder)
@@ -100,7 +97,6 @@ def test_a_task_that_imports_its_users_module_outlasts_a_hung_disk(fleet, monkey
         del sys.modules["clients_rates"]
 
 
-@bug("refused-upload-fails-its-users-jobs")
 def test_a_task_leaves_a_worker_whose_disk_refuses_an_upload(fleet):
     client = start(fleet, NO_ROOM)
     (upload := fleet.folder / "site" / "uploaded.txt").write_text("unused")
