@@ -25,9 +25,10 @@ A write asks before it clears or creates anything, and again as it is submitted,
 lazy. The answer waits while any of these is left, for a job whose target is the same, above or below:
 
 - A run of a writer that is stopped or not needed, until its worker reports or its lease ends.
-- Unfinished tasks, if the job's client has not been heard since the question. Being connected is not
-  enough, as a dead machine's link looks alive for 30 s. Clients speak at least every 2 s. Once the write
-  has logged that wait, [the client's return does not end it](bugs/returning-clients-job-overwrites-the-rerun.md).
+- Unfinished or unsent tasks, if the job's client has not been heard since the question. Being connected is not
+  enough, as a dead machine's link looks alive for 30 s. Clients speak at least every 2 s.
+- The same, if that client [has been away](bugs/returning-clients-job-overwrites-the-rerun.md) since it asked for
+  its own write. Waiting for every other client's write would be simpler, but would put all appends to a table in turn.
 - Unfinished tasks, if a task above their job is still running and is not needed.
 
 A write that an unwanted task has yet to begin has no target to wait for, so its question is refused.
@@ -95,7 +96,7 @@ write to end, and then takes it over.
 
 ## What it does not cover
 
-Users' own writing functions, writes of two connected clients, and a rerun on another cluster.
+Users' own writing functions, writes of two clients that stay connected, and a rerun on another cluster.
 A write in a task's child process. Inputs that are read by a user's own function,
 or by xarray from anything but Zarr. A request that has wholly left its machine and is then delayed in the network or the
 store, and one of a task's program.

@@ -1,7 +1,5 @@
 """A job that has been sent only in part can still commit, once its client is back."""
 
-import pytest
-
 from slackwater.protocol import clients, workers
 
 from .desk import Desk
@@ -10,7 +8,6 @@ from .test_keeping import say
 OUT = ["/lake/out"]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/half-sent-job-overwrites-the-rerun.md")
 def test_a_rerun_waits_for_the_unsent_rest_of_an_absent_clients_job():
     (desk := Desk()).worker("a")
     ann, bob = desk.client(1), desk.client(2)

@@ -5,9 +5,10 @@ import pytest
 from slackwater.core.scheduler.base import events
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Ping
+from slackwater.protocol.intents import Intent
 
 from .desk import Desk
-from .test_keeping import say
+from .test_keeping import report, say
 
 OUT = ["/lake/out"]
 
@@ -90,11 +91,50 @@ def test_every_announced_job_is_waited_for_though_its_client_returns(desk):
     assert left_though_heard(desk, bob, ann) == []
 
 
-def test_tasks_of_two_writing_jobs_do_not_wait_for_each_others_for_good(desk):
+@pytest.mark.parametrize("fault", ["silence", "reconnection"])
+def test_so_is_one_whose_client_was_back_before_the_question(desk, fault):
     ann, bob = desk.client(1), desk.client(2)
     write(ann)
-    assert (announced := left(bob, parent=(key := write(bob))))
-    assert left_though_heard(desk, bob, ann, announced=announced, parent=key) == []
+    desk.wait(4 if fault == "silence" else 0.5)
+    ann = ann if fault == "silence" else desk.client(1)
+    ann.say(Ping())
+    assert "job 1-0" in left_though_heard(desk, bob, ann)[0]
+
+
+def test_of_two_tasks_that_would_wait_for_each_others_jobs_only_the_first_does(desk):
+    ann, bob = desk.client(1), desk.client(2)
+    desk.worker("b")
+    anns, bobs = write(ann), write(bob)
+    desk.wait(4)
+    assert "job 1-0" in left_though_heard(desk, bob, ann, parent=bobs)[0]
+    assert left_though_heard(desk, ann, bob, parent=anns) == []
+
+
+def test_a_job_counts_from_its_question_until_all_of_it_has_come_and_ended(desk):
+    ann, bob = desk.client(1), desk.client(2)
+    assert left(ann, job=0) == []
+    assert "job 1-0" in left(bob, seconds=4)[0]
+    spec = ann.spec(options=clients.Options(writes=True))
+    ann.seq += 1
+    ann.say(clients.Submit(ann.seq, 0, "job", 2, ["g"], [spec], [spec.key], targets=OUT))
+    say(desk, "a", report(spec.key))
+    assert left(ann, [], job=0) == []
+    assert "job 1-0" in left_though_heard(desk, bob, ann)[0]
+
+
+def test_one_that_is_never_sent_holds_up_nobody(desk):
+    ann, bob = desk.client(1), desk.client(2)
+    left(ann, job=0), left(ann, [], job=0)
+    assert left(bob, seconds=4) == []
+
+
+def test_a_write_on_a_tasks_own_threads_is_waited_for_until_it_ends(desk):
+    ann, bob = desk.client(1), desk.client(2)
+    say(desk, "a", Intent(key := ann.submit(), targets=OUT))
+    desk.wait(4)
+    assert "job 1-" in left_though_heard(desk, bob, ann)[0]
+    say(desk, "a", Intent(key, has_ended=True))
+    assert left_though_heard(desk, bob, ann) == []
 
 
 def test_a_restarted_scheduler_knows_the_targets(desk):

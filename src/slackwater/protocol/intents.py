@@ -15,6 +15,7 @@ class Intent(Message):
     targets: list[str] = []  # instead, of a write that is to run in the task: see `WritersEnded`
     since: float = 0.0  # as the last answer for those had it
     announced: list[str] = []  # as in `WritersEnded`
+    has_ended: bool = False  # instead: none of the writes that it has named is going on
 
 
 class IntentRecorded(Message):

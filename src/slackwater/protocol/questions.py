@@ -82,6 +82,7 @@ class WritersEnded(Question):
     seconds: Annotated[float, Meta(ge=0, le=1e9)] = 0.0
     parent: Key = 0  # the task that asks
     announced: list[str] = []  # what it has logged of earlier answers. Those jobs must end first
+    job: int | None = None  # that it is about to send. With no targets, it has sent what it will
 
 
 class Probe(Question):

@@ -176,9 +176,9 @@ class Task:
     def name_targets(
         self, targets: list[str], since: float, announced: list[str]
     ) -> IntentRecorded:
-        """Of a write that is to run in this process."""
+        """Of a write that is to run in this process. With none, its writes have ended."""
         with self._link.lock:
-            intent = Intent(self.key, targets=targets, since=since, announced=announced)
+            intent = Intent(self.key, 0, 0, targets, since, announced, has_ended=not targets)
             answer = self._link.exchange(intent) if task is self else IntentRecorded(intent)
         assert isinstance(answer, IntentRecorded)
         return answer

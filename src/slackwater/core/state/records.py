@@ -374,6 +374,7 @@ class Session:
     by_token: bool = False  # it, or the client whose task it is in, has its user's own token
     joined: float = 0.0
     heard_at: float = 0.0
+    back_at: float = 0.0  # when it last connected, or broke a long silence
     absent: float = 0.0  # seconds since it was last connected
     outbox: list[ToClient] = field(default_factory=list)
     held: KeyMap[Result] = field(default_factory=KeyMap)

@@ -20,13 +20,25 @@ Find = Callable[[dict[str, Any]], list[str]]  # given a call's arguments
 
 def install() -> None:
     """The others clear or create their target before any of their graph runs."""
-    after_import("dask.local", lambda local: divert(local.start_state_from_dask, _start))
+    after_import("dask.local", _divert_scheduler)
     for module, name, find in (
         ("dask.dataframe.dask_expr.io.parquet", "to_parquet", _of_parquet),
         ("dask.dataframe.io.sql", "to_sql", lambda given: [f"table:{given['name']}".lower()]),
         ("dask.array.core", "to_zarr", _of_zarr),
     ):
         after_import(module, partial(_divert_writer, name, find), needed_by=module)
+
+
+def _divert_scheduler(local: Any) -> None:
+    divert(local.start_state_from_dask, _start)
+    divert(local.get_async, _compute)
+
+
+def _compute(original: Any, /, *args: Any, **kwargs: Any) -> Any:
+    from slackwater.dask_compat.writing import targets
+
+    with targets.writing_in_task():
+        return original(*args, **kwargs)
 
 
 def _divert_writer(name: str, find: Find, module: Any) -> None:
@@ -36,9 +48,10 @@ def _divert_writer(name: str, find: Find, module: Any) -> None:
 def _write(find: Find, original: Any, /, *args: Any, **kwargs: Any) -> Any:
     from slackwater.dask_compat.writing import clearing, targets
 
-    if targets.is_in_task() and clearing.client_for() is None:
-        targets.name_as_the_tasks(find(by_name(unwrap(original), args, kwargs)))
-    return original(*args, **kwargs)
+    with targets.writing_in_task():
+        if targets.is_in_task() and clearing.client_for() is None:
+            targets.name_as_the_tasks(find(by_name(unwrap(original), args, kwargs)))
+        return original(*args, **kwargs)
 
 
 def _of_parquet(given: dict[str, Any]) -> list[str]:

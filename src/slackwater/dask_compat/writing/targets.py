@@ -9,8 +9,8 @@ from __future__ import annotations
 import logging
 import os
 import time
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
 from typing import Any
 
 from slackwater.dask_compat.writing.drafts import beneath, is_disk
@@ -24,6 +24,8 @@ STOPPING_SECONDS = 10.0  # for which a failed write's error waits for its other 
 LEAST_PAUSE_SECONDS, MOST_PAUSE_SECONDS = 0.005, 0.25  # between a task's questions
 
 log = logging.getLogger(__name__)
+_writing = list[None]()  # one for each call of `writing_in_task` that is going on
+_named = set[int]()  # the task, if one of those has named a target
 
 
 def path_in(fs: Any, path: Any) -> tuple[Any, str]:
@@ -39,13 +41,38 @@ def target_of(fs: Any, path: Any) -> str:
     return os.path.realpath(name) if is_disk(fs) else name
 
 
-def await_earlier_writers(client: Any, targets: Sequence[str]) -> None:
-    """Those that were stopped, are not wanted, or have lost their client."""
-    if targets and (left := _ask(client, targets, SILENT_SECONDS)):
+def await_earlier_writers(client: Any, targets: Sequence[str], job: int | None = None) -> None:
+    """Those that were stopped, are not wanted, or have lost their client, if only for a time."""
+    if targets and (left := _ask(client, targets, SILENT_SECONDS, job=job)):
         with seceded():  # they may need this task's slot
             while left:
                 _tell_of_wait(targets, left)
-                left = _ask(client, targets, SECONDS_A_MESSAGE, announced=left)
+                left = _ask(client, targets, SECONDS_A_MESSAGE, announced=left, job=job)
+
+
+@contextmanager
+def sending_write(client: Any, targets: Sequence[str], job: int) -> Iterator[None]:
+    """Waits likewise. The job then counts as a writer there, even before any of it has arrived."""
+    try:
+        await_earlier_writers(client, targets, job)
+        yield
+    finally:
+        with suppress(Exception):  # its session has ended
+            if targets:
+                client.session.pose("writers_ended", {"job": job})
+
+
+@contextmanager
+def writing_in_task() -> Iterator[None]:
+    """Around what may call `name_as_the_tasks`."""
+    _writing.append(None)
+    try:
+        yield
+    finally:
+        _writing.pop()
+        if not _writing and (task := worker.task) and task.key in _named:
+            _named.clear()
+            task.name_targets([], 0.0, [])
 
 
 def is_in_task() -> bool:
@@ -70,6 +97,7 @@ def name_as_the_tasks(targets: list[str]) -> None:
             answer = task.name_targets(targets, answer.since, announced)
     if answer.refusal:
         raise RuntimeError(answer.refusal)
+    _named.add(task.key)
 
 
 def _tell_of_wait(targets: Sequence[str], left: list[str]) -> None:
@@ -89,6 +117,8 @@ def _ask(
     seconds: float,
     timeout: float | None = None,
     announced: Sequence[str] = (),
+    job: int | None = None,
 ) -> Any:
     question = {"targets": list(targets), "seconds": seconds, "parent": client.parent}
-    return client.session.ask("writers_ended", question | {"announced": list(announced)}, timeout)
+    more = {"announced": list(announced), "job": job}
+    return client.session.ask("writers_ended", question | more, timeout)

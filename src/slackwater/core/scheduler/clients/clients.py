@@ -28,6 +28,7 @@ from slackwater.protocol.kits import SAME_KIT
 from slackwater.protocol.parts import Joiner, Part
 from slackwater.protocol.tokens import WORKER_TICKET
 
+AWAY_SECONDS = 3.0  # of silence, after which a user may have given it up. Clients speak every 2 s
 HEARING_SECONDS = 2.5  # after a client's last word; an idle one pings more often than this
 ONLY_LOCKS = "this task's user has been revoked, so it may only take locks"
 
@@ -181,6 +182,8 @@ class Clients:
         if (connection := self._connections.get(session)) is None:
             return
         self._coordination.heard(session)
+        if self._cluster.now - session.heard_at > AWAY_SECONDS or session.joined > session.heard_at:
+            session.back_at = self._cluster.now
         self._heard_at = session.heard_at = self._cluster.now
         held_back = bool(connection.inbox)
         for message in messages:

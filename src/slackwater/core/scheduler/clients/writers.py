@@ -1,8 +1,8 @@
 """Tells a write which earlier writers of its targets could still commit after it.
 
-Writes that a connected client still wants are that user's business. A client counts as
-connected only once it has been heard since the question, as its machine may just have died.
-A write that has announced its wait for an absent client's job waits until that job ends.
+Writes whose client has been there throughout are that user's business. A client counts as there
+only once it has been heard since the question, as its machine may just have died. One that has been
+away may have been given up, so its write is waited for to its end, unless that waits for the asker.
 
 A job names the targets of its writers. A task names those of a write that runs on its own threads.
 """
@@ -15,6 +15,7 @@ from itertools import accumulate
 from typing import NamedTuple
 
 from slackwater.core.replicas.orders import OrderFailed
+from slackwater.core.scheduler.accounts.jobs import is_running
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import first_intent
@@ -41,6 +42,11 @@ class _Write(NamedTuple):
     supplants: frozenset[int] = frozenset()  # the running tasks that were unwanted by then
 
 
+class _Asked(NamedTuple):
+    since: float
+    targets: Sequence[str]  # none once its client has sent what it will
+
+
 class _Asker(NamedTuple):
     targets: Sequence[str]
     task: int
@@ -56,10 +62,17 @@ class Writers:
         self._cluster = engine.cluster
         self._naming: set[int] | None = None  # the keys of running tasks that may have targets
         self._inside = deque[_Write](maxlen=MOST_REMEMBERED)
+        self._open: dict[int, float] = {}  # since when each of those tasks has been writing
+        self._asked: dict[tuple[Session, int], _Asked] = {}  # by job
+        self._awaited: dict[int, set[Job]] = {}  # by the task that waits for them
         engine.intents.on_targets = self._name
 
     def ended(self, session: Session, question: WritersEnded) -> Generator[None, None, list[str]]:
-        cluster = self._cluster
+        cluster, job = self._cluster, question.job
+        if job is not None and not question.targets:
+            if asked := self._asked.get((session, job)):
+                self._asked[session, job] = _Asked(asked.since, ())
+            return []
         own = {session.number, *_lineage(cluster, session_of(question.parent))}
         asker = _Asker(question.targets, question.parent, own, cluster.now, question.announced)
         while (left := self._first_left(asker)) and cluster.now < asker.since + question.seconds:
@@ -68,10 +81,15 @@ class Writers:
             yield
             while cluster.now < due:
                 yield
+        if job is not None and not left:
+            self._asked[session, job] = _Asked(cluster.now, question.targets)
         return left
 
     def _name(self, intent: Intent) -> IntentRecorded:
         """The targets become the task's once nothing is left. Until then it asks again."""
+        if intent.has_ended:
+            self._open.pop(intent.key, None)
+            return IntentRecorded(intent)
         cluster, since = self._cluster, intent.since or self._cluster.now
         own = _lineage(cluster, session_of(intent.key))
         asker = _Asker(intent.targets, intent.key, own, since, intent.announced, True)
@@ -83,6 +101,7 @@ class Writers:
             for mark in _marks(intent.targets, "is", "is inside"):
                 self._engine.intents.note(intent.key, mark, 0)
             self._naming = {*(self._naming or ()), intent.key}
+            self._open.setdefault(intent.key, cluster.now)
             unwanted = frozenset(_unwanted_runs(self._engine, True) if task.needed else ())
             write = _Write(cluster.now, task.group.job, task.key, intent.targets, unwanted)
             self._inside.append(write)
@@ -90,10 +109,53 @@ class Writers:
 
     def _first_left(self, asker: _Asker) -> list[str]:
         cluster, overlaps = self._cluster, _overlaps(asker.targets)
-        jobs = [job for job in cluster.jobs.values() if job.active and overlaps(job.targets)]
-        left = [*dict.fromkeys(self._left(asker, jobs))][:MOST_NAMED]
-        absent = [e for e in jobs if _unheard(cluster, e, asker) or _was_away(cluster, e, asker)]
-        return [*dict.fromkeys([*left, *map(_is_away, absent)])]
+        jobs = [job for job in cluster.jobs.values() if overlaps(job.targets) and is_running(job)]
+        running = {key: each for key, each in self._awaited.items() if _runs(cluster, key)}
+        self._awaited = running | {asker.task: set()}
+        left = [*dict.fromkeys(self._left(asker, jobs))]
+        absent = [
+            e
+            for e in jobs
+            if _unheard(cluster, e.session, asker) or self._is_back(e, self._start(e), asker)
+        ]
+        return [*dict.fromkeys([*left[:MOST_NAMED], *map(_is_away, absent)])]
+
+    def _start(self, job: Job) -> float:
+        asked = self._asked.get((job.session, job.number))
+        return asked.since if asked else job.started
+
+    def _is_back(self, job: Job, since: float, asker: _Asker) -> bool:
+        """Whether to wait for a write of that job's, since its client has been away meanwhile."""
+        was_away = _is_away(job) in asker.announced or _is_back(
+            self._cluster, job.session, since, asker
+        )
+        if not was_away or self._waits_for(job, _jobs_above(self._cluster, asker.task)):
+            return False
+        self._awaited[asker.task].add(job)
+        return True
+
+    def _waits_for(self, job: Job, others: set[Job]) -> bool:
+        """Whether it is one of those, or has a task that waits for a job that does."""
+        waits = [(_jobs_above(self._cluster, key), its) for key, its in self._awaited.items()]
+        reached, new = set[Job](), {job}
+        while others and new:
+            reached |= new
+            new = {e for above, its in waits if not above.isdisjoint(new) for e in its} - reached
+        return not reached.isdisjoint(others)
+
+    def _on_their_way(self, asker: _Asker) -> Iterator[str]:
+        """The writes that have been allowed, and have not been sent whole."""
+        cluster, overlaps = self._cluster, _overlaps(asker.targets)
+        for (client, number), (since, targets) in list(self._asked.items()):
+            job = client.jobs.get(number)
+            is_over = job.outcome or not (targets or is_running(job)) if job else not targets
+            if is_over or cluster.sessions.get(client.number) is not client:
+                del self._asked[client, number]
+            elif overlaps(targets) and (
+                _unheard(cluster, client, asker) or _is_back(cluster, client, since, asker)
+            ):
+                unsent = f"job {client.number}-{number}, which its absent client has yet to send"
+                yield _is_away(job) if job else unsent
 
     def _left(self, asker: _Asker, jobs: list[Job]) -> Iterator[str]:
         cluster, engine, overlaps = self._cluster, self._engine, _overlaps(asker.targets)
@@ -105,6 +167,7 @@ class Writers:
         if engine.leases.are_any_inherited:
             yield "the lease of a worker that has not been back since the scheduler restarted"
         yield from self._own_clients(asker)
+        yield from self._on_their_way(asker)
         for worker, run in unwanted.values():
             if (task := run.task) is None:
                 yield f"a forgotten task to stop on {worker.name}"
@@ -119,8 +182,9 @@ class Writers:
                 yield f"the tasks of job {job.id} that are not needed to be released"
         marks = _marks(asker.targets, "is inside", "is") | _marks(asker.targets, "is", "")
         for task in naming:
-            why = self._why_await(task, asker, unwanted, bool(mine))
-            if why and any(first_intent(cluster, task.key, each) is not None for each in marks):
+            if any(first_intent(cluster, task.key, each) is not None for each in marks) and (
+                why := self._why_await(task, asker, unwanted, bool(mine))
+            ):
                 yield why
 
     def _running_namers(self, unwanted: Runs) -> list[Task]:
@@ -130,6 +194,7 @@ class Writers:
         running = [each for each in tasks if each.state == RUNNING or each.key in unwanted]
         if not self._engine.leases.are_any_inherited:
             self._naming = {each.key for each in running}
+            self._open = {key: at for key, at in self._open.items() if key in self._naming}
         return running
 
     def _why_await(self, task: Task, asker: _Asker, unwanted: Runs, is_unwanted: bool) -> str:
@@ -142,7 +207,11 @@ class Writers:
         if is_stopped or ((is_orphan or task.key in unwanted) and not is_unwanted):
             return f"the task {task.name} of job {job.id}, which is no longer wanted, to end"
         goes_first = is_unwanted or (asker.task < task.key and self._has_begun_alone(asker))
-        is_away = task.needed and not goes_first and _unheard(cluster, job, asker)
+        if goes_first or not task.needed:
+            return ""
+        is_away = _unheard(cluster, job.session, asker) or (
+            task.key in self._open and self._is_back(job, self._open[task.key], asker)
+        )
         return _is_away(job) if is_away else ""
 
     def _has_begun_alone(self, asker: _Asker) -> bool:
@@ -197,22 +266,32 @@ def _is_away(job: Job) -> str:
     return f"job {job.id}, whose client is away or has been: `slackwater cancel {job.id}` ends it"
 
 
-def _was_away(cluster: Cluster, job: Job, asker: _Asker) -> bool:
-    """Not for a task of a job that has targets, as two such could wait for each other."""
-    if _is_away(job) not in asker.announced:
-        return False
-    line = filter(None, map(cluster.tasks.get, _submitters(cluster, asker.task)))
-    return not any(task.group.job.targets for task in line)
+def _runs(cluster: Cluster, key: int) -> bool:
+    return (task := cluster.tasks.get(key)) is not None and task.state == RUNNING
+
+
+def _jobs_above(cluster: Cluster, key: int) -> set[Job]:
+    return {
+        each.group.job for each in filter(None, map(cluster.tasks.get, _submitters(cluster, key)))
+    }
 
 
 def _is_heard(client: Session, asker: _Asker) -> bool:
     return client.connected and client.heard_at > asker.since
 
 
-def _unheard(cluster: Cluster, job: Job, asker: _Asker) -> bool:
-    """Whether its client has not been heard, or one in whose task that runs."""
-    above = filter(None, map(cluster.sessions.get, _lineage(cluster, job.session.parent)))
-    others = (each for each in (job.session, *above) if each.number not in asker.own)
+def _clients(cluster: Cluster, session: Session, asker: _Asker) -> list[Session]:
+    """It and those in whose tasks it is, but for the asker's own."""
+    above = filter(None, map(cluster.sessions.get, _lineage(cluster, session.parent)))
+    return [each for each in (session, *above) if each.number not in asker.own]
+
+
+def _is_back(cluster: Cluster, session: Session, since: float, asker: _Asker) -> bool:
+    return any(each.back_at > since for each in _clients(cluster, session, asker))
+
+
+def _unheard(cluster: Cluster, session: Session, asker: _Asker) -> bool:
+    others = _clients(cluster, session, asker)
     for client in (unheard := [each for each in others if not _is_heard(each, asker)]):
         _call(cluster, client, asker)
     return bool(unheard)

@@ -26,7 +26,7 @@ class Intents:
 
     def declared(self, worker: Worker, intent: Intent) -> None:
         cluster = self._cluster
-        if intent.targets:
+        if intent.targets or intent.has_ended:
             reply = self.on_targets(intent)
         else:
             reply = IntentRecorded(intent, self.note(intent.key, intent.target, intent.digest))
