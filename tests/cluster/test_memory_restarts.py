@@ -8,7 +8,6 @@ import pytest
 
 from slackwater import Queue, Variable, get_client
 from slackwater.system import writes
-from slackwater.system.gate_page import ADDED_ROWS
 from tests.cluster.rig import Rig
 
 
@@ -60,6 +59,6 @@ def test_so_it_does_a_row_in_a_file_that_is_still_open(rig, tmp_path, is_log):
             handler.emit(logging.makeLogRecord({"msg": "line"}))
         else:
             print("row", file=handler.stream, flush=True)
-        return writes.page.has_appended & ADDED_ROWS
+        return writes.page.is_changing
 
     assert bool(rig.client.submit(count).result(120)) != is_log

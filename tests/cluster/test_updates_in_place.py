@@ -6,7 +6,6 @@ import os
 import pytest
 
 from slackwater.system import writes
-from slackwater.system.gate_page import ADDED_ROWS
 from tests.cluster.rig import Rig
 
 
@@ -16,20 +15,35 @@ def rig():
         yield rig
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/memory-restart-repeats-an-update-in-place.md")
-@pytest.mark.parametrize("how", ["pwrite", "mmap", "mkdir"])
+@pytest.mark.parametrize("how", ["pwrite", "pwritev", "mmap", "truncate", "w", "x", "mkdir"])
 def test_it_counts_while_its_file_is_open(rig, tmp_path, how):
     def update():
-        with open(tmp_path / "count", "r+b", 0) as file:
+        name, mode = {"w": ("count", "wb"), "x": ("claim", "xb")}.get(how, ("count", "r+b"))
+        with open(tmp_path / name, mode, 0) as file:
             if how == "pwrite":
                 os.pwrite(file.fileno(), b"1", 0)
+            elif how == "pwritev":
+                os.pwritev(file.fileno(), [b"1"], 0)
+            elif how == "truncate":
+                file.truncate(0)
             elif how == "mmap":
                 view = mmap.mmap(file.fileno(), 0)
                 view[0] += 1
                 view.flush()
-            else:
+            elif how == "mkdir":
                 os.mkdir(tmp_path / "claim")
-            return bool(writes.page.effects or writes.page.has_appended & ADDED_ROWS)
+            return bool(writes.page.effects or writes.page.is_changing)
 
     (tmp_path / "count").write_bytes(b"0")
     assert rig.client.submit(update).result(120)
+
+
+def test_reading_and_a_new_open_file_do_not_count(rig, tmp_path):
+    def read():
+        with open(tmp_path / "count", "r+b") as old, open(tmp_path / "new", "wb", 0) as new:
+            os.pwrite(new.fileno(), old.read(), 0)
+            tmp_path.mkdir(exist_ok=True)
+            return bool(writes.page.effects or writes.page.is_changing)
+
+    (tmp_path / "count").write_bytes(b"0")
+    assert not rig.client.submit(read).result(120)

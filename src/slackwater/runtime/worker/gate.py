@@ -29,7 +29,7 @@ from slackwater.runtime.measures import process_tree
 from slackwater.runtime.worker.guard import the_guard
 from slackwater.system.build import NATIVE, library
 from slackwater.system.folders import memory_devices
-from slackwater.system.gate_page import ADDED_ROWS, MOST_DEVICES, Page, SizedFile
+from slackwater.system.gate_page import MOST_DEVICES, Page, SizedFile
 from slackwater.system.linux import memfd_create, wake_sleepers
 
 TRIM_LOOKS = 100  # a millisecond apart; a thread that waits for memory may hold malloc's lock
@@ -177,7 +177,7 @@ class Gate:
     @property
     def had_effect(self) -> bool:
         """While a task is loading, the count may still be its predecessor's."""
-        has_acted = self._page.effects or self._page.has_appended & ADDED_ROWS
+        has_acted = self._page.effects or self._page.is_changing
         return bool(has_acted) and self._page.stage != Stage.LOADING
 
     @property

@@ -56,7 +56,7 @@ _CHANGING = ("PUT", "POST", "PATCH", "DELETE")
 
 # Parts of paths. A line break stands for a path's start or end. None of these marks a task.
 _FREE = (  # nobody's output, so a second run may do as it likes
-    *("\n/proc/", "\n/sys/", "/__pycache__/"),
+    *("\n/proc/", "\n/sys/", "/__pycache__/", "/__pycache__\n"),
     *("\n/dev/shm/sem.", "\n/dev/shm/psm_", "/pymp-", "/joblib_memmapping_folder_"),
     *(".lock\n", ".lck\n", "-lock\n", "/lock\n", "/lock.mdb\n", "-shm\n"),
 )
@@ -111,6 +111,7 @@ class Effects:
         listings.outdate()
         if fence or page.fence:
             self._begin_second_run(fence)
+        page.is_changing = 0
         if page.effects or page.has_appended:
             page.effects = page.files_left = page.has_appended = page.has_sent = 0
             ctypes.memset(page.made, 0, ctypes.sizeof(page.made))

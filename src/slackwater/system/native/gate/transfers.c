@@ -179,6 +179,7 @@ EXPORT ssize_t pwrite(int file, const void *data, size_t size, off_t at) {
 EXPORT ssize_t pwritev2(int file, const struct iovec *pieces, int count, off_t at, int flags) {
     fence(file, WRITE, at);
     if (at == -1) note_writing(file);
+    else note_transaction(file);
     size_t size = size_of(pieces, count);
     struct writing plan = plan_write(file, size, flags);
     return TRANSFER_PIECES(plan.piece, 1, note_written(file, &plan, NEXT(pwritev2)(file, some, number, AFTER(at), flags)));
@@ -205,7 +206,7 @@ EXPORT size_t fwrite(const void *data, size_t each, size_t count, FILE *stream) 
 }
 
 EXPORT ssize_t sendfile(int file, int source, off_t *at, size_t size) {
-    note_reading(source), fence(file, WRITE, -1);
+    note_reading(source), fence(file, WRITE, -1), note_transaction(file);
     return TRANSFER(size > WRITE_PIECE && is_in_memory(file) ? WRITE_PIECE : WHOLE, 1, NEXT(sendfile)(file, source, at, part));
 }
 EXPORT int posix_fallocate(int file, off_t at, off_t size) {
