@@ -277,7 +277,8 @@ def _shows_chunks(shuffle: Any) -> bool:
     """In sums of Arrow's floats. A sort's rows are taken again, into one chunk."""
     from slackwater.exchange.chunks import has_arrows_floats
 
-    is_for_sort = shuffle.original_partitioning_index in ("_partitions", ["_partitions"])
+    keys = shuffle.original_partitioning_index  # which may be an expression
+    is_for_sort = isinstance(keys, str | list) and keys in ("_partitions", ["_partitions"])
     return has_arrows_floats(shuffle.frame._meta) and not is_for_sort
 
 
