@@ -2,8 +2,6 @@
 
 import os
 
-import pytest
-
 from slackwater import wait
 
 # Root then keeps to the modes of its own files, as any other account does.
@@ -20,7 +18,6 @@ libc.capset(header, sets)
 """
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/read-only-folder-outlasts-its-script.md")
 def test_a_scripts_working_folder_is_deleted_though_a_part_of_it_is_read_only(fleet):
     (site := fleet.folder / "site").mkdir()
     (site / "sitecustomize.py").write_text(NO_OVERRIDE)
@@ -41,7 +38,6 @@ def test_a_scripts_working_folder_is_deleted_though_a_part_of_it_is_read_only(fl
     assert not left
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/client-reconnects-with-another-token.md")
 def test_a_client_reconnects_with_the_token_that_it_began_with(fleet, monkeypatch):
     fleet.start(1)
     ann, bob = (fleet.command("user", "add", name).stdout.strip() for name in ("ann", "bob"))

@@ -39,6 +39,7 @@ from slackwater.runtime.measures import command_line, process_tree
 from slackwater.runtime.worker.ties import tied
 from slackwater.system.kinship import die_with_parent
 from slackwater.system.linux import pidfd_open
+from slackwater.system.trees import remove_tree
 from slackwater.task import worker
 
 PAUSE_SECONDS = 0.1  # between pieces, so that no script's output can fill the scheduler's time
@@ -59,7 +60,7 @@ def run_script(*fields: Any) -> None:
         _store(program, home)
         _drive(program, home)
     finally:
-        shutil.rmtree(home, ignore_errors=True)
+        remove_tree(home)
 
 
 def _drive(program: Program, home: Path) -> None:
@@ -204,7 +205,7 @@ def _store(program: Program, home: Path) -> None:
     """Writes the script. A shipped folder is read-only and shared, so it runs in a copy."""
     copy, script = home / WORKING_FOLDER, home / os.fsdecode(program.path)
     here = worker.get_worker()
-    shutil.rmtree(home, ignore_errors=True)
+    remove_tree(home)
     try:
         home.mkdir(parents=True)
         if program.package:
@@ -226,7 +227,7 @@ def _working_copy(program: Program, home: Path, backlog: Backlog) -> Iterator[Pa
     if written := _files_in(copy) - before:
         what = f"{count_text(len(written), 'file')} that it wrote, such as {min(written)[0]!r}"
         backlog.add(f"slackwater: its working folder is deleted, with {what}\n".encode())
-    shutil.rmtree(home, ignore_errors=True)  # before anyone hears of its end
+    remove_tree(home)  # before anyone hears of its end
 
 
 def _files_in(folder: Path) -> set[tuple[str, int]]:

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from slackwater.runtime import StartError
 from slackwater.system.folders import is_in_memory
+from slackwater.system.trees import remove_tree
 
 NEWBORN_SECONDS = 60  # a folder this young may not have been locked yet
 
@@ -31,7 +32,7 @@ def scratch_folder(parent: str = "") -> Iterator[Path]:
             _remove_abandoned(place)
             yield folder
         finally:
-            shutil.rmtree(folder, ignore_errors=True)
+            remove_tree(folder)
 
 
 def _default_place() -> Path:

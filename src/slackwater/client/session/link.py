@@ -33,7 +33,7 @@ from slackwater.net.links import (
     connect,
 )
 from slackwater.net.schedulers import Schedulers
-from slackwater.net.tokens import find_token
+from slackwater.net.tokens import find_token, given_token
 from slackwater.protocol.base import Cause, Failure, Output, Ping, Rejected, superseded
 from slackwater.protocol.clients import Change, ClientWelcome, Goodbye, ToClient
 from slackwater.protocol.parts import Joiner, Part
@@ -115,6 +115,7 @@ class Link:
         self.session = Session(self._wake)
         self.pid = os.getpid()
         self._token, self._user, self._timeout = token, user, timeout
+        self._variables_token = given_token()  # it may be set again
         self._instances: list[int] = []  # of the schedulers that it has met
         self._channel: Channel | None = None
         self._sidecars: dict[Sharing, Channel] = {}  # by whether all clients share the process
@@ -291,7 +292,7 @@ class Link:
             if first and self._token_file:
                 with contextlib.suppress(TimeoutError):
                     _, self._token = scheduler_file.read(self._token_file, 0)
-            token = self._token or find_token(first_port(self.address))
+            token = self._token or self._variables_token or find_token(first_port(self.address))
             try:
                 async with asyncio.timeout_at(max(deadline, self._loop.time() + TICK_SECONDS)):
                     return await self._greet(token or "no token")

@@ -62,6 +62,7 @@ from slackwater.runtime.worker.recorder import Recorder
 from slackwater.runtime.worker.sightings import Sightings
 from slackwater.runtime.worker.spill.file import SpillFile
 from slackwater.runtime.worker.uploads import Uploads
+from slackwater.system.trees import remove_tree
 from slackwater.task.environment import task_environment
 
 log = logging.getLogger(__name__)
@@ -396,7 +397,7 @@ class SlotDriver:
         """It may be large, and another process may come to want its name."""
         with contextlib.suppress(OSError):
             aside = folder.rename(folder.with_suffix(f".{time.monotonic_ns()}"))
-            self._errands.start(asyncio.to_thread(shutil.rmtree, aside, ignore_errors=True))
+            self._errands.start(asyncio.to_thread(remove_tree, aside))
 
 
 async def _close(process: TaskProcess, slot: Process) -> None:

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import logging
-import shutil
 import threading
 from collections.abc import Callable
 from pathlib import Path
@@ -14,6 +13,7 @@ from slackwater.net.schedulers import Schedulers
 from slackwater.protocol.tokens import Keyring
 from slackwater.runtime.worker.transfer.packages import Packages
 from slackwater.system.module_copies import Copies
+from slackwater.system.trees import remove_tree
 
 log = logging.getLogger(__name__)
 
@@ -41,7 +41,7 @@ class Uploads:
         self._stops_following.set()
 
     def remove_all(self) -> None:
-        shutil.rmtree(self.folder, ignore_errors=True)
+        remove_tree(self.folder)
 
     def install(self, file: Install) -> None:
         if file.package:
@@ -52,7 +52,7 @@ class Uploads:
             (folder / file.name).write_bytes(file.content)
             self._unstored.pop(file.folder, None)
         except (OSError, ValueError) as error:
-            shutil.rmtree(folder, ignore_errors=True)
+            remove_tree(folder)
             if file.folder not in self._unstored:
                 log.error(
                     "can't store the uploaded file %r, and will try again: %s", file.name, error
@@ -63,7 +63,7 @@ class Uploads:
     def uninstall(self, folder: str) -> None:
         if not self.packages.uninstall(folder):
             self._unstored.pop(folder, None)
-            shutil.rmtree(self.folder / folder, ignore_errors=True)
+            remove_tree(self.folder / folder)
 
     def try_again(self) -> None:
         for file in list(self._unstored.values()):
