@@ -4,18 +4,23 @@ import os
 import sys
 import threading
 from datetime import UTC, datetime
+from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from math import inf
 
+import dask
+import dask.dataframe as dd
 import fsspec
+import pandas as pd
 import pytest
 
-from slackwater.client.recall.files import MOST_LISTED, Files, _listed
+from slackwater.client.recall.files import MOST_LISTED, _listed
 from slackwater.protocol.covers import Cover, Sort, entry
+from slackwater.protocol.recall import HITS
 from slackwater.task.coverage.remote import has_come_since
 from tests.libraries.s3 import S3
 
-from .test_old_answers import bug, desk, idle  # noqa: F401
+from .test_old_answers import desk, idle  # noqa: F401
 
 
 @pytest.fixture
@@ -154,14 +159,54 @@ def test_those_forks_have_the_libraries_that_earlier_tasks_imported(desk):  # no
     assert [desk.cached(read, path).result() for path in desk.data.iterdir()][-1]
 
 
-class Store(fsspec.AbstractFileSystem):
-    protocol = "gs"
+STORE = """
+import os
+from fsspec.asyn import AsyncFileSystem
+from slackwater.system.sources import away
 
-    def find(self, path, detail):
-        return {f"{path}/day": {"generation": 1, "size": 1}}
+@away
+def names():
+    return [f"in/{{each}}" for each in os.listdir({!r})]
+
+class Store(AsyncFileSystem):
+    protocol = "bins"
+
+    async def _ls(self, path, detail=True, **_):
+        path = self._strip_protocol(path)
+        found = [each for each in names() if each == path or each.startswith(f"{{path}}/")]
+        return [{{"name": each, "type": "file", "size": 1, "mtime": 1}} for each in found]
+
+    async def _find(self, path, **_):
+        return {{each["name"]: each for each in await self._ls(path)}}
+"""
 
 
-@bug("cache-keeps-a-passing-object-outside-s3")
-def test_a_folder_outside_s3_has_its_objects_in_its_cover():
-    cover = Files()._whole(Store(), "bucket/in", inf).cover
-    assert has_come_since("gs://bucket/in/hold", inf, cover)
+@pytest.mark.parametrize("name", ["", "/hold"])
+def test_a_folder_outside_s3_is_kept_unless_an_object_came_while_its_job_waited(desk, name):  # noqa: F811
+    def count(system, folder):
+        return len(system.ls(folder + name))
+
+    (desk.data / "day").touch()
+    call = count, desk.module(STORE.format(str(desk.data))).Store(), "bins://in"
+    right = count(*call[1:2], "in")
+    with desk.busy():
+        desk.await_arrival(first := desk.cached(*call))
+        (desk.data / "hold").touch()
+    assert first.result() == right + 1
+    (desk.data / "hold").unlink()
+    assert desk.cached(*call).result() == right
+    assert desk.is_hit(*call)
+
+
+def test_a_table_with_hive_partitions_is_found_the_second_time(desk, s3):  # noqa: F811
+    rows, where = pd.DataFrame({"day": [0, 1] * 4, "x": range(8)}), "s3://bucket/days"
+    with dask.config.set(scheduler="sync"):
+        frame = dd.from_pandas(rows, 2)
+        frame.to_parquet(where, partition_on=["day"], storage_options=s3.storage_options)
+    totals = []
+    for _ in range(2):
+        with dask.annotate(cache=True):
+            read = partial(dd.read_parquet, where, storage_options=s3.storage_options)
+            totals.append(desk.client.compute(read().x.sum()))  # no frame is left for the next
+        assert totals[-1].result() == 28
+    assert desk.client.report()["cache"] == {HITS: 1}

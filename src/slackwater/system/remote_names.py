@@ -2,9 +2,12 @@
 
 from __future__ import annotations
 
+from datetime import datetime
+from math import inf
 from typing import Any
 from urllib.parse import unquote, urlsplit
 
+_TIMES = "LastModified", "last_modified", "mtime"  # as S3, Azure and the others call it
 _WEB_PORTS = {"http": 80, "https": 443}
 
 
@@ -21,6 +24,13 @@ def url_of(system: Any, path: str) -> str:
     if "http" in protocols:
         return web_url(path)
     return f"{'s3' if 's3' in protocols else protocols[0]}://{path.strip('/')}"
+
+
+def written_at(info: dict[str, Any]) -> float:
+    """In whole seconds, from an entry of a listing. Infinite if that is not known."""
+    at = next(filter(None, map(info.get, _TIMES)), None)
+    seconds = at.timestamp() if isinstance(at, datetime) else at
+    return seconds // 1 if isinstance(seconds, int | float) else inf
 
 
 def web_url(url: str) -> str:

@@ -25,7 +25,7 @@ from slackwater.client.recall.values import Seen
 from slackwater.protocol.covers import Cover, Listing, Sort, entry, url_digest
 from slackwater.protocol.recall import strings_in
 from slackwater.serialization import serialize
-from slackwater.system.remote_names import is_remote, protocols_of, url_of
+from slackwater.system.remote_names import is_remote, protocols_of, url_of, written_at
 from slackwater.system.versions import digest_of, folders_above, status_of, version_of
 from slackwater.system.writes import LOG_SUFFIXES
 
@@ -160,7 +160,7 @@ class Files:
             raise Unknown
         digest = digest_of([(path, _versions_in(info)) for path, info in files])
         cover = Cover({whole := entry(Sort.OBJECTS, url := url_of(system, root))})
-        if url.startswith("s3://"):
+        if "http" not in protocols_of(system):
             key = self._described(system)[1], url
             cover.listings[whole] = self._once(key, _listed, system, url, files)
         return Stamp(digest, cover)
@@ -195,8 +195,7 @@ def _object(system: Any, path: str, info: dict[str, Any] | None) -> Stamp:
 
 def _listed(system: Any, root: str, files: list[tuple[str, dict[str, Any]]]) -> Listing:
     """An object that comes later is as new as the newest, so it is never taken for an older one."""
-    dated = ((info.get("LastModified"), url_of(system, path)) for path, info in files)
-    times = {url: at.timestamp() // 1 if isinstance(at, datetime) else inf for at, url in dated}
+    times = {url_of(system, path): written_at(info) for path, info in files}
     latest = sorted(times.values(), reverse=True)
     until = next((each for each in latest[MOST_LISTED:] if each < latest[0]), 0.0)
     above = ({url[:at] for at in range(len(root), len(url)) if url[at] == "/"} for url in times)

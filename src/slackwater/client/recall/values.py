@@ -197,6 +197,8 @@ class _Reducer:
         elif ("dask", "ParquetFunctionWrapper") in names:
             seen.reader = value.fs
             return self._without_its_system(value)
+        elif ("dask", "PartitionObj") in names:  # only a first read's meta shares its very keys
+            return tuple, (), _Reducer(value).digest(value)[0].hex()
         elif ("pyarrow", "FileSystem") in names:  # a PyFileSystem has one of fsspec's
             seen.is_opaque |= kind.__name__ not in ("LocalFileSystem", "PyFileSystem")
         elif not _COLUMNS.isdisjoint(names):

@@ -179,6 +179,7 @@ class Check:
 def _newcomer(found: list[Look], cover: Cover) -> Look | None:
     """An object that the latest task has found, though not made, and its client had not."""
     made = {each.place for each in found if each.kind == Kind.MAKES_OBJECT}
+    remote.ask_again(cover)
     times = dict.fromkeys((f"s3://{each}" for each in list(sources.objects)), inf) | looks.objects
     new = (url for url in times if remote.has_come_since(url, times[url], cover))
     return next((Look(Kind.OBJECT, url) for url in new if url not in made), None)

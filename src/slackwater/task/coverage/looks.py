@@ -47,9 +47,8 @@ class Look(NamedTuple):
 
 is_on = False
 tags: dict[str, str | None] = {}  # by URL, each object's ETag meanwhile, or None if it was absent
-objects: dict[
-    str, float
-] = {}  # that were found on S3 meanwhile, each with its time if that is known
+objects: dict[str, float] = {}  # that were found meanwhile, each with its time if that is known
+unanswered: dict[str, tuple[Any, str]] = {}  # asked of a store whose answers no hook sees
 _KINDS = frozenset(Kind)
 
 
@@ -73,6 +72,7 @@ def listed() -> Iterator[list[Look]]:
     batches = writes.batches
     tags.clear()
     objects.clear()
+    unanswered.clear()
     page.looks.size, page.is_looking, is_on = 0, 1, True
     SourceFileLoader.exec_module = execute_unless_installed  # type: ignore[assignment]
     try:

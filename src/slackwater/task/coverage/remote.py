@@ -14,7 +14,7 @@ from typing import Any
 
 from slackwater.protocol.covers import Cover, Sort, entry, url_digest
 from slackwater.system.imports import after_import
-from slackwater.system.remote_names import is_remote, protocols_of, url_of, web_url
+from slackwater.system.remote_names import is_remote, protocols_of, url_of, web_url, written_at
 from slackwater.system.versions import digest_of
 from slackwater.task.coverage import looks
 from slackwater.task.coverage.looks import Kind
@@ -38,12 +38,25 @@ def is_below(url: str, cover: Cover) -> bool:
 
 
 def has_come_since(url: str, written: float, cover: Cover) -> bool:
-    """For an object on S3 that a task has found. Once that is gone, its name would be the same."""
+    """For an object that a task has found. Once that is gone, its name would be the same."""
     if entry(Sort.OBJECT, url, digest_of(None)) in cover.entries:
         return True
     listings = list(filter(None, map(cover.listings.get, _folders_of(url))))
     digest = url_digest(url)
     return bool(listings) and not any(digest in e.urls or written <= e.until for e in listings)
+
+
+def ask_again(cover: Cover) -> None:
+    """Finds the objects at each place in a covered folder that the task has asked another store
+    for. Comes after the task."""
+    for url, (system, path) in looks.unanswered.items():
+        if is_below(url, cover):
+            try:
+                system.invalidate_cache()
+                found = system.find(path, detail=True)
+            except Exception:
+                found = {f"{path}/?": {}}  # which no listing has
+            looks.objects |= {url_of(system, at): written_at(it) for at, it in found.items()}
 
 
 def _folders_of(url: str) -> Iterator[int]:
@@ -161,7 +174,10 @@ def _is_unseen(system: Any) -> bool:
 
 def _note_paths(system: Any, paths: Any) -> None:
     for path in paths if isinstance(paths, list) else [paths]:
-        looks.note(Kind.OBJECT, url_of(system, path if isinstance(path, str) else ""))
+        looks.note(
+            Kind.OBJECT, url := url_of(system, text := path if isinstance(path, str) else "")
+        )
+        looks.unanswered[url] = system, text
 
 
 def _watch_files(spec: Any) -> None:
