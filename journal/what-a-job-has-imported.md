@@ -23,7 +23,8 @@ Only real imports count.
 | Send the source of all that the client has imported | That sends a script's `secrets.py` to the cluster. Only named packages' source goes, and the rest as digests |
 | Send every file in the named folders | A `stat` of each in every `submit`. A worker copies those folders once instead, so a function's own `import` still gets the job's version |
 | Tell the client what tasks have imported | Exact from the second job on, but every client would soon have a kit |
-| A report with every result | About 100 bytes a module. A process tells each group once a second, so a clash fails the rest of the job |
+| A report with every result | A process tells each group only every 5 s, so a clash fails the rest of the job |
+| A record for each machine's file | 600,000 for a job of 300 modules on 2,000 workers. Reports are packed without their disk, and equal ones are not read |
 
 ## After `restart`
 
@@ -49,6 +50,7 @@ The submitting thread's processor time for a call of `submit`, over 1,000 calls,
 So a client that has imported over 400 lists only the named ones, and leaves the rest to the reports.
 
 A script's function that imports a module in its body no longer gives its job an edition. An edit
-within 0.2 s of such a submission can fail that job, and its processes look at their files for each
+within 0.2 s of such a submission can fail that job: of 49 edits within 0.3 s, on crowded cores, 30 did and none mixed, where the
+search ran all 49 in the old version. Its processes look at their files for each
 submission. An edit of a module outside the named packages fails a job whose worker has no copy.
 `Done` has one more field, and a stored failure one more cause.

@@ -8,14 +8,14 @@ import pytest
 
 from slackwater import Event
 from slackwater.core.scheduler.tasks.versions import mixture
-from slackwater.protocol.kits import Imported
+from slackwater.protocol.kits import Imported, packed_imports
 from slackwater.system import module_copies, writes
 
 from .test_old_answers import idle, is_told  # noqa: F401
 
 
 def rates(disk, digest, is_late=False):
-    return [Imported("rates", "/code/rates.py", disk, digest, is_late)]
+    return disk, packed_imports([Imported("rates", "/code/rates.py", digest, is_late)])
 
 
 @pytest.mark.parametrize(
@@ -30,9 +30,15 @@ def rates(disk, digest, is_late=False):
     ],
 )
 def test_two_versions_clash_only_if_an_edit_has_reached_their_job(first, second, steps, is_mixed):
-    job = SimpleNamespace(imported={}, mixed="", declared=steps)
+    job = SimpleNamespace(reports=set(), imported={}, mixed="", declared=steps)
     assert mixture(job, first) is None
-    assert (mixture(job, second) is not None) == (mixture(job, []) is not None) == is_mixed
+    assert (mixture(job, second) is not None) == (mixture(job, None) is not None) == is_mixed
+
+
+def test_a_job_keeps_one_record_of_a_module_however_many_machines_have_it():
+    job = SimpleNamespace(reports=set(), imported={}, mixed="", declared=9)
+    assert not any(mixture(job, rates(disk, 1)) for disk in range(2_000))
+    assert (len(job.reports), len(job.imported["rates"])) == (1, 1)
 
 
 @pytest.mark.parametrize("rate", [1, 22])

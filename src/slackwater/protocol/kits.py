@@ -54,9 +54,12 @@ class Imported(Record):
 
     name: str
     path: str
-    disk: int  # see `system.disks`
     digest: int
     is_late: bool  # the file was written after the task's submission
+
+
+# The disk of a process's first such module, and all of them packed. Most machines pack the same.
+Imports = tuple[int, bytes]
 
 
 def module_changed(path: str) -> str:
@@ -81,7 +84,7 @@ class Kit(Record):
         return unquote(self.variables.get(SCRIPT_VARIABLE, ""), errors="surrogateescape")
 
 
-_KIT, _EDITION = Decoder(Kit), Decoder(Sources)
+_KIT, _EDITION, _IMPORTS = Decoder(Kit), Decoder(Sources), Decoder(list[Imported])
 
 
 def read_kit(content: bytes) -> Kit:
@@ -94,6 +97,14 @@ def packed_edition(sources: Sources) -> bytes:
 
 def read_edition(packed: bytes) -> Sources:
     return _EDITION.decode(zlib.decompress(packed)) if packed else Sources()
+
+
+def packed_imports(imported: list[Imported]) -> bytes:
+    return zlib.compress(encode(imported), 1)
+
+
+def read_imports(packed: bytes) -> list[Imported]:
+    return _IMPORTS.decode(zlib.decompress(packed))
 
 
 class Seek(Message):

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 from slackwater.protocol.base import Failure, Fence, Message, Output, Record, ScriptEnded
 from slackwater.protocol.intents import Intent, IntentRecorded
-from slackwater.protocol.kits import Imported
+from slackwater.protocol.kits import Imports
 from slackwater.protocol.libraries import Import, Importing
 from slackwater.protocol.live import Costly, Hold, Loaded, Stale
 from slackwater.protocol.memory import Detour
@@ -249,7 +249,7 @@ class Result(Message):
     cut: Detour | None = None
     wrote: bytes = b""  # as in Done
     uncovered: str = ""  # as in Done
-    imported: list[Imported] | None = None  # as in Done
+    imported: Imports | None = None  # as in Done
 
 
 class Raising(Message):

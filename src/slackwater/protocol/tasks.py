@@ -5,7 +5,7 @@ from __future__ import annotations
 from math import inf
 
 from slackwater.protocol.base import Failure, Fence, Message, Output, Record, ScriptEnded
-from slackwater.protocol.kits import Imported
+from slackwater.protocol.kits import Imports
 from slackwater.protocol.memory import Detour
 from slackwater.protocol.tokens import Tokens
 
@@ -148,7 +148,7 @@ class Done(Message):
     cut: Detour | None = None
     wrote: bytes = b""  # the `path_digest` of each file or object that it made, changed or removed
     uncovered: str = ""  # what it did that its `Cover` lacks, as in "looked at ..."
-    imported: list[Imported] | None = None  # unless its process has just told of the same ones
+    imported: Imports | None = None  # unless its process has just told of the same ones
 
 
 class Outgrown(Record):

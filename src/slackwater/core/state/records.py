@@ -347,7 +347,9 @@ class Job:
     targets: Sequence[str] = ()  # likewise
     submitter: int = 0  # the key of the task that last added to it, if any did
     joined_at: int = 0  # the latest run's number, when the cache last gave out its unfinished work
-    imported: dict[str, list[Imported]] = field(default_factory=dict)  # by name, as in Done
+    reports: set[int] = field(default_factory=set)  # the digest of each `Done.imported`
+    # By name, each version in those, with the disk from which it was first heard of.
+    imported: dict[str, list[tuple[int, Imported]]] = field(default_factory=dict)
     mixed: str = ""  # a file of which those have two versions
     groups: dict[str, Group] = field(default_factory=dict)
     parked: dict[object, dict[int, None]] = field(default_factory=dict)  # see `core.state.notes`

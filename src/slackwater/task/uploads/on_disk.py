@@ -22,7 +22,14 @@ from zipimport import zipimporter
 from xxhash import xxh3_64_intdigest
 
 from slackwater.protocol.base import sendable, session_of
-from slackwater.protocol.kits import Imported, Source, module_changed, read_edition
+from slackwater.protocol.kits import (
+    Imported,
+    Imports,
+    Source,
+    module_changed,
+    packed_imports,
+    read_edition,
+)
 from slackwater.protocol.slots import Execute, Outcome, Result
 from slackwater.system import module_copies
 from slackwater.system.module_copies import (
@@ -42,7 +49,7 @@ from slackwater.system.versions import code_in, package_digest, status_of, versi
 if TYPE_CHECKING:
     from slackwater.task.uploads.restarts import Restarts
 
-REPORT_SECONDS = 1.0  # after which the same imports are told again, as a scheduler may be new
+REPORT_SECONDS = 5.0  # after which the same imports are told again, as a scheduler may be new
 
 
 class OnDisk:
@@ -61,7 +68,7 @@ class OnDisk:
         self._loaded: dict[str, dict[str, Loaded]] = {}  # by top-level name, and then by path
         self._own: dict[str, Loaded] = {}  # those that it has not inherited
         self._newest = 0  # the last change of any of those
-        self._reported: dict[int, float] = {}  # by group, when its job was told of those
+        self._reported: dict[tuple[int, int], float] = {}  # when, by group and count of late ones
         self._agreed: set[str] = set()  # those that need no look while edition and roots stay
         self._digests: dict[str, int] = {}  # by place
         self._archives: dict[str, int] = {}  # the version whose contents zipimport has listed
@@ -178,24 +185,18 @@ class OnDisk:
             if self._restarts:
                 self._restarts.end_set_up(self._own)
 
-    def _report(self, group: int) -> list[Imported] | None:
+    def _report(self, group: int) -> Imports | None:
         """Of the files whose version neither the job's edition nor a task has decided."""
-        now, since = time.monotonic(), _wall_time(self._submitted)
-        if self._newest <= since and now < self._reported.get(group, -inf) + REPORT_SECONDS:
+        now, since, own = time.monotonic(), _wall_time(self._submitted), self._own
+        newer = own.items() if self._newest > since else ()
+        late = {path for path, each in newer if each.version and each.changed > since}
+        if now < self._reported.get((group, len(late)), -inf) + REPORT_SECONDS:
             return None
         self._reported = {e: at for e, at in self._reported.items() if now < at + REPORT_SECONDS}
-        self._reported[group] = now
-        return [
-            Imported(
-                each.name,
-                sendable(path),
-                _disk_of(path),
-                each.digest,
-                is_late=each.version != 0 and each.changed > since,
-            )
-            for path, each in self._own.items()
-            if not (each.is_tasks_work or path in self._agreed or self._as_sent(path))
-        ] or None
+        self._reported[group, len(late)] = now
+        paths = [e for e in sorted(own) if not (own[e].is_tasks_work or self._as_sent(e))]
+        files = [Imported(own[e].name, sendable(e), own[e].digest, e in late) for e in paths]
+        return (_disk_of(paths[0]), packed_imports(files)) if paths else None
 
     def _note_own(self, path: str, loaded: Loaded) -> None:
         self._own[path], self._newest = loaded, max(self._newest, loaded.changed)

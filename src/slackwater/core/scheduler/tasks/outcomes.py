@@ -224,7 +224,7 @@ class Outcomes:
             self._lifecycle.fail(task, failure)
             return False
         is_judged = (done.imported or task.group.job.mixed) and not task.result.checksum
-        if is_judged and (failure := mixture(task.group.job, done.imported or [])) is not None:
+        if is_judged and (failure := mixture(task.group.job, done.imported)) is not None:
             self._lifecycle.fail(task, failure)
             return False
         self._learn(task, worker, done)

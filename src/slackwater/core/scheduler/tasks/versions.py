@@ -2,26 +2,36 @@
 
 from __future__ import annotations
 
+from functools import lru_cache
+
+from xxhash import xxh3_64_intdigest
+
 from slackwater.core.state.records import Job
 from slackwater.protocol.base import Cause, Failure
-from slackwater.protocol.kits import Imported, module_changed
+from slackwater.protocol.kits import Imported, Imports, module_changed, read_imports
+
+_read = lru_cache(maxsize=64)(read_imports)  # so that jobs share their records
 
 
-def mixture(job: Job, imported: list[Imported]) -> Failure | None:
+def mixture(job: Job, imports: Imports | None) -> Failure | None:
     """Notes what a task's process has imported. Once a job is mixed, all its later results fail,
     as a process does not tell of the same imports with each."""
-    for new in imported:
-        known = job.imported.setdefault(new.name, [])
-        if new not in known:
-            for old in (each for each in known if _clash(each, new, is_graph=job.declared > 0)):
-                job.mixed = old.path if old.is_late else new.path
-            known.append(new)
+    if imports and not job.mixed and (report := xxh3_64_intdigest(imports[1])) not in job.reports:
+        job.reports.add(report)
+        for each in _read(imports[1]):
+            _note(job, imports[0], each)
     return Failure(Cause.MIXED, module_changed(job.mixed)) if job.mixed else None
 
 
-def _clash(one: Imported, other: Imported, is_graph: bool) -> bool:
+def _note(job: Job, disk: int, new: Imported) -> None:
     """Machines may each have had a file of their own from the start, such as their settings. And
     calls of `submit` share a job, though each has the version from its own submission."""
-    is_one_file = (one.path, one.disk) == (other.path, other.disk) and one.disk != 0
-    is_edit = one.is_late or other.is_late or (is_graph and is_one_file)
-    return one.digest != other.digest and is_edit
+    known = job.imported.setdefault(new.name, [])
+    for its_disk, old in known:
+        if (old.digest, old.is_late) == (new.digest, new.is_late):
+            return
+        is_one_file = its_disk == disk != 0 and old.path == new.path
+        is_edit = old.is_late or new.is_late or (job.declared and is_one_file)
+        if is_edit and old.digest != new.digest:
+            job.mixed = old.path if old.is_late else new.path
+    known.append((disk, new))
