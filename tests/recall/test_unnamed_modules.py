@@ -77,3 +77,11 @@ def test_a_job_that_waits_is_told_that_anothers_restart_has_renewed_its_module(d
         Event("go", other).set()
         assert is_told(job)
         assert other.submit(module.rate, 1).result() == 122
+
+
+def test_a_restart_before_any_set_up_has_no_bearing_on_a_later_edit(desk):  # noqa: F811
+    call, name = caller(), desk.module(STATEFUL.format(1)).__name__[::-1]
+    desk.client.restart()
+    desk.client.run(call, name, "load")
+    desk.module(STATEFUL.format(22))
+    assert desk.client.submit(call, name, "rate").result() == 101

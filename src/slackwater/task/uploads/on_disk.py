@@ -98,7 +98,7 @@ class OnDisk:
         """False if this process has a module in another version than the task's."""
         self._submitted, self._session = order.submitted, session_of(order.key)
         self._use(edition)
-        if self._restart and self._loaded and not self._restarts:
+        if self._restart and (self._loaded or order.sets_up) and not self._restarts:
             from slackwater.task.uploads.restarts import Restarts  # few processes need it
 
             self._restarts = Restarts(self._loaded, self._callers, self._is_outdated)
