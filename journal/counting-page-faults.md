@@ -83,17 +83,39 @@ Many threads are still not held. These are the least and the most of six runs on
 | Ticks alone | 0 to 5 | 1 to 5 | 2 to 82 | 313 to 388 |
 | With the guard | Up to 2 | Up to 16 | Up to 8 | 78 to 167 |
 
-No timer can close that. A thread runs for up to one kernel tick, 4 ms, before anything of ours runs in it, and fills up to
-8 MiB meanwhile. So the bound is 8 MiB for each *thread*, and fewer cores only slow it. The guard's bound is 2 MiB a
-millisecond for each core until it has seen and stopped them all. To be exact, the kernel must tell of each fault or refuse
-it. That takes the counter, `userfaultfd` or a cgroup, and Docker's default profile gives a process none of them. What remains
-is to charge 8 MiB for each thread ahead, which for 32 idle ones is all of a 256 MiB cap.
+No timer of CPU time can close that. The kernel's tick that finds it expired also takes the core away, and the signal is
+raised only when the thread has one again. So the bound is 8 MiB for each *thread*, and fewer cores only slow it.
+
+## Pacing
+
+C threads with blocked signals filled 512 MiB of a reserve on a node of 256, with no counter and no privileges. These are the
+peaks in MiB of four to six runs, on four cores of a machine at a load of 20 to 90.
+
+| Option | 32 threads | 200 | 400 |
+|---|---|---|---|
+| Ticks and the guard | 227 to 280 | 334 to 519 | 417 to 554 |
+| The worker narrows their cores to what free memory covers, and the gate hides that | 218 to 254 | 277 to 355 | 251 to 330 |
+| **A timer of the wall clock for each thread** | 229 to 241 | 227 to 239 | 228 to 245 |
+
+With one core the guard still had to be on time, and once it was 48 ms late. And each time that it let the tree go on to be
+paged, every thread had another turn. Limits on address space or data were not built: they count what is mapped, so they would
+refuse the reserves of allocators, Go and Java, which are what needs the bound.
+
+A signal of the wall clock is raised by the interrupt itself. Any thread that gets a core more than a period after its last
+look takes it first. So all together fill for one period on each core, with the guard stopped too. The worker sets the period,
+from 0.2 to 4 ms, so that this is half of its free memory. It sets none while it has 8 MiB free for each thread, and a new
+thread waits until the worker has allowed for it.
+
+- **It costs** a wake-up each period for every thread that waits on a lock or a read. The run with 200 threads took 3 to 4 s,
+  against 2 to 3, and that with 400 took 4 to 9 against 3 to 5.
+- **Waits.** The timer is off during `sleep`, `poll` and `select`, and the thread looks as they return. It is also off once it
+  has met a socket's timeout, which would otherwise never run out.
+- Three threads of a tree pass for the one that the slack covers and its process's own two.
 
 ## What is left
 
 - Docker's default profile, and a `perf_event_paranoid` above 2, refuse the counter, and Linux before
-  5.13 can't drop it at `exec`. The table shows no other way to be told of a fault, so ticks, the guard
-  and the room that is cleared for many threads all stay.
+  5.13 can't drop it at `exec`. So ticks, pacing, the guard and the room that is cleared for many threads all stay.
 - Static programs, and what the kernel fills in other calls, are seen only by time.
 - A huge page is one fault. Reserves get none unless the slack covers them.
 - Steps stop shrinking at 16 KiB, so several hundred threads could together pass a slack of 8 MiB.
@@ -110,22 +132,22 @@ has no room for. Other memory is noticed only at the next check.
 | A thread is stopped by | After it has filled |
 |---|---|
 | Its count of page faults, however busy the machine is | 1/4096 of the cap, from 128 KiB to 2 MiB. It is less past 32 threads, and up to 1/512 of the cap for a task's main thread |
+| Its pace, if it has no count and the worker has under 8 MiB free for it | Half of what is free, between all threads, and at least 0.4 MiB for each core |
 | Its tick, which from Linux 5.9 on x86 and 5.16 on arm64 can't be blocked | 8 MiB, at 250 Hz and 2 MiB a millisecond |
 | The watchdog alone | 8 or 16 MiB, or 2 MiB if the task is already growing or has many threads |
 
 **The safety margin covers the first row at any cap**, whatever a task does with its signals. The
 count needs Linux 5.13, and `perf_event_open` for a process's own threads. That is Linux's default,
 but Docker's default profile forbids it, and so does `kernel.perf_event_paranoid` above 2, as on
-Debian and Ubuntu. Allow it where the cap is under 1 GiB for each core. A systemd unit with a
+Debian and Ubuntu. A systemd unit with a
 `SystemCallFilter` must allow that call, or set `SystemCallErrorNumber`.
 
-The other two rows apply without the count, to programs without the hook, and to memory that the
+The last two rows apply to programs without the hook, and to memory that the
 kernel fills in any call but a `read` or `pread` of a file. The margin covers one such thread for each
 512 MiB of the cap, and at least one. A worker with nothing else free can then exceed its cap for
 some milliseconds:
 
-- If more threads than that [fill memory at the same
-  moment](bugs/uncounted-threads-pass-the-cap.md).
+- If more such threads than that fill memory at the same moment.
 - If a program without the hook, or with raw system calls, takes huge pages, which fill four times
   as fast.
 - At any cap, if only the watchdog can stop a task, and it is kept waiting for a core. It asks for a

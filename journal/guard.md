@@ -93,6 +93,26 @@ What remains is the first millisecond or two of a burst. Two cures were not buil
 thread 8 MiB ahead would give most of a small worker to idle pools. Narrowing a task's cores as
 memory fills would change the size of its libraries' pools, and so the order of their sums.
 
+## A long call
+
+A raw `read` of 600 MiB passed a cap of 256 in 11 of 70 runs, with ten such tests on four cores. We had guessed that the guard
+was short of a core, but a real-time priority had not helped. A trace showed it killing at 252 to 257 MiB, as it was meant to.
+The kernel then finished its batch of 8 MiB, which can be 31 huge pages. In the worst runs the guard had been 20 ms late too.
+
+| A bound that the kernel keeps | Why not |
+|---|---|
+| `RLIMIT_AS` or `RLIMIT_DATA` | They refuse the map, so a task that reserves 4 GiB and uses little would fail |
+| Pages without access ahead of the grant, or `userfaultfd` | The call would return short, and the task would go on with a wrong count |
+| A seccomp filter that holds long reads for the guard | Exact, but it needs `no_new_privs`, so no task could run `sudo` or mount with FUSE |
+| A CPU timer or limit that kills | It fires on the way back to user code |
+
+None of those was built. The guard now keeps its distance from a tree that is in one call, as `reach` in `gate.py` says, unless
+less than that is mapped and untouched. The first version told such a call only by growth that the gate had not reported, and
+failed 1 run in 240: another thread of the task had reported it, and so made it pass for announced. Now only a stop clears it.
+
+The cost is that such a call into a larger reserve fails within a quarter of the cap, or 128 MiB, and that on a full worker it
+is more often started again. One that begins beside a thread that reports all the time is still killed only at the cap.
+
 ## Threads that a fork would miss
 
 Go's threads have no names, so they passed for those of OpenBLAS, which starts its own again after a
@@ -116,8 +136,8 @@ The soak's mix starts few tasks again even in version 0.2 (2 of 4,321), so it is
 - A file in memory that a task has closed is not counted without a cgroup.
 - Two tasks that attach one segment are each charged for it. Charging one would leave it uncharged
   between that task's end and the other's next grant.
-- Under 1 GiB a core, many threads can still fill more than the slack between two looks, unless
-  [their page faults are counted](counting-page-faults.md).
+- Under 1 GiB a core, many threads of a program [without the gate](counting-page-faults.md) can still
+  fill more than the slack between two looks.
 - A fork can come to be charged for the 20 to 30 MiB that it still shares with its template. With
   six users on 8 slots and 512 MiB, the ledger was 11 to 16% of the cap above what was held. Letting a
   survey raise an estimate of zero in a process that has forked left 11 to 13%, so that was not kept.

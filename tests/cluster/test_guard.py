@@ -51,7 +51,6 @@ def test_one_long_system_call_cannot_pass_the_cap_even_after_the_guard_was_kille
             rig.on("0", read_at_once, 600).result()
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bugs/long-call-passes-the-cap-on-crowded-cores.md")
 def test_one_long_system_call_cannot_pass_the_cap_on_a_crowded_core(tmp_path):
     core = {max(os.sched_getaffinity(0))}
     with Rig(1) as rig, contextlib.ExitStack() as stack:

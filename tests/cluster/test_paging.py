@@ -253,7 +253,6 @@ def test_a_damaged_page_file_is_noticed(rig):
     assert isinstance(task.exception(120), DataLost) or task.result() == 2 * CAP
 
 
-@pytest.mark.xfail(raises=TaskMemoryError, reason="idle-fork-is-not-paged")
 def test_a_task_is_paged_beside_its_idle_forks():
     def work():
         first = np.ones(32_000_000)

@@ -21,21 +21,33 @@ from tests.deploy.processes import eventually
 
 SLACK = 16 * MIB  # of the fake worker's cap
 SOURCE = r"""
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <pthread.h>
 #include <signal.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 static pthread_barrier_t ready;
 static size_t each;
-int is_uncounted;
+
+void refuse_counters(void) {
+    struct sock_filter steps[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
+        BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_perf_event_open, 0, 1),
+        BPF_STMT(BPF_RET, SECCOMP_RET_ERRNO | 1),
+        BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
+    };
+    prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+    prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, steps});
+}
 
 static void *fill(void *start) {
     sigset_t all;
     sigfillset(&all), pthread_sigmask(SIG_BLOCK, &all, NULL);
-    if (is_uncounted) prctl(PR_TASK_PERF_EVENTS_DISABLE);
     pthread_barrier_wait(&ready);
     return memset(start, 1, each);
 }
@@ -132,13 +144,12 @@ def test_so_does_a_thread_that_blocks_its_signals(worker, is_counted):
 
 
 @pytest.mark.usefixtures("no_guard")
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/uncounted-threads-pass-the-cap.md"
-)
-def test_so_do_many_threads_that_are_not_counted(worker, tmp_path):
+@pytest.mark.parametrize("threads", [4, 400])
+@pytest.mark.parametrize("way", [here, in_a_fork, in_a_program])
+def test_so_do_many_threads_that_are_not_counted(worker, tmp_path, way, threads):
     def task():
-        ctypes.c_int.in_dll(library := ctypes.CDLL(path), "is_uncounted").value = 1
-        library.burst(400)
+        ctypes.CDLL(path).refuse_counters()
+        way(path, threads)
 
     path, worker.most = str(compiled(SOURCE, tmp_path)), worker.held + 160 * MIB
     with pytest.raises(CannotFit):

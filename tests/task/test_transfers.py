@@ -158,7 +158,6 @@ def test_a_write_goes_on_after_the_guards_stop(worker):
     assert worker.run(task) == SIZE
 
 
-@pytest.mark.xfail(reason="unhooked-program-is-cut-short")
 def test_so_does_that_of_a_program_with_no_gate(worker):
     def task():
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "env": {}}
@@ -169,3 +168,14 @@ def test_so_does_that_of_a_program_with_no_gate(worker):
             return int(program.stdout.read())
 
     assert worker.run(task) == SIZE
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/stopped-program-is-cut-short.md")
+def test_and_that_of_such_a_program_to_its_own_child(worker):
+    feeds = f"""
+import os, subprocess, sys
+with subprocess.Popen([sys.executable, "-c", {GROWS!r}], stdin=subprocess.PIPE) as child:
+    os.write(child.stdin.fileno(), bytes({SIZE}))
+"""
+    words = [sys.executable, "-c", feeds]
+    assert worker.run(lambda: int(subprocess.check_output(words, env={}))) == SIZE

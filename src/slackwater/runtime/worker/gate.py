@@ -10,12 +10,13 @@ import mmap
 import os
 import re
 import secrets
+import signal
 import time
 from collections.abc import Callable
 from functools import cache
 from pathlib import Path
 
-from slackwater.config.limits import HOLD_SECONDS
+from slackwater.config.limits import HOLD_SECONDS, MIB
 from slackwater.protocol.memory import (
     LEAST_FREE_HEAP,
     SPARE,
@@ -26,6 +27,7 @@ from slackwater.protocol.memory import (
     Window,
 )
 from slackwater.runtime.measures import process_tree
+from slackwater.runtime.worker.crowds import Crowd
 from slackwater.runtime.worker.guard import the_guard
 from slackwater.system.build import NATIVE, library
 from slackwater.system.folders import memory_devices
@@ -33,6 +35,8 @@ from slackwater.system.gate_page import MOST_DEVICES, Page, SizedFile
 from slackwater.system.linux import memfd_create, wake_sleepers
 
 TRIM_LOOKS = 100  # a millisecond apart; a thread that waits for memory may hold malloc's lock
+# A killed read still fills up to 31 huge pages, and the guard may have waited 30 ms for a core.
+MOST_REACH = 128 * MIB
 _UNLIMITED = 1 << 62
 # The maps of a GPU, an RDMA card or a ring of the kernel's. Those write to pages, not to addresses.
 _DEVICE = re.compile(rb" (/dev/(?!shm/|zero)|/\[aio\])")
@@ -46,7 +50,10 @@ class Gate:
     `bell` becomes readable when a process begins to wait, and now and then while it does.
     """
 
-    def __init__(self, cap: int, limit: int, arena: int, ties: bytes = b"") -> None:
+    def __init__(
+        self, cap: int, limit: int, arena: int, ties: bytes = b"", room: Callable[[], int] = int
+    ) -> None:
+        """`room` gives the node's free memory that this tree's uncounted threads may count on."""
         self._file = memfd_create("slackwater-gate")
         os.ftruncate(self._file, ctypes.sizeof(Page))
         self._map = mmap.mmap(self._file, 0)
@@ -59,12 +66,14 @@ class Gate:
         page.bell = f"/proc/{os.getpid()}/fd/{self.bell}".encode()
         page.ties = ties
         page.limit, page.largest, page.longest_hold = limit, cap, int(HOLD_SECONDS * 1e6)
+        page.reach = min(cap // 4, MOST_REACH)
         page.mark = _UNLIMITED + secrets.randbits(61)
         page.arena, page.arena_inode = arena, os.fstat(arena).st_ino
         devices = [os.fstat(arena).st_dev, *sorted(memory_devices())][:MOST_DEVICES]
         page.memory_devices[: len(devices)] = devices
         for at, log in enumerate(map(os.fstat, (1, 2))):  # which tasks inherit
             page.paid_for[at] = SizedFile(log.st_dev, log.st_ino, _UNLIMITED)
+        self.crowd, self._room = Crowd(page), room
         the_guard().watch(self._file)
 
     @property
@@ -142,6 +151,10 @@ class Gate:
         page.answers += 1
         wake_sleepers(self._answers)  # also a memory barrier
 
+    def fit_crowd(self, room: int) -> None:
+        if self.crowd.fit(room):
+            self._wake_trimmer()  # which sets the timers of threads that sleep
+
     def may_page(self, size: int) -> None:
         """A block that passes the cap by more than this is refused at once."""
         self._page.pageable = size
@@ -157,6 +170,17 @@ class Gate:
         page.reserve, page.span, page.window = window.reserve, window.span, window.size
         self._wake_trimmer()
         self.allow(page.limit, page.denied)
+
+    def rouse_sleepers(self) -> None:
+        """Only the root has a thread that pages it. Others do so at a tick."""
+        page = self._page
+        if not page.window or self._total(page.denied) + page.reserve <= page.window:
+            return
+        for each in page.members[: page.count]:
+            is_large = each.resident + each.cached > page.window // 32
+            if (pid := each.pid) > 0 and pid != page.root and is_large and not each.paging_out:
+                with contextlib.suppress(OSError):  # it has ended, or is another user's
+                    os.kill(pid, signal.SIGURG)
 
     def paged(self) -> Paged | None:
         page = self._page
@@ -193,6 +217,8 @@ class Gate:
         # The page's total also has the maps made since this survey began, which may be of memory
         # that is counted already. Their makers wait on that total, and ring for another survey.
         shared = self._native.slackwater_survey(self._address, False)
+        if self.crowd.is_waiting:
+            self.fit_crowd(self._room())
         wanted = shared + self._native.slackwater_private(self._address, page.denied)
         least = shared + self._native.slackwater_private(self._address, True)
         exposed = page.exposed if page.in_task and not page.window else 0

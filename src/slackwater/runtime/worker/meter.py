@@ -11,6 +11,7 @@ from slackwater.core.worker import events
 from slackwater.core.worker.machine import WorkerMachine
 from slackwater.core.worker.paging import most_paged
 from slackwater.runtime.worker.arena import Arena
+from slackwater.runtime.worker.gate import Gate
 from slackwater.runtime.worker.processes import TaskProcess
 from slackwater.runtime.worker.watchdog import Watchdog
 
@@ -33,6 +34,7 @@ class Meter:
         self._processes = processes
         self._beside = beside
         self._watchdog = Watchdog(settings.memory_limit, slots=settings.slots)
+        self._crowds: list[Gate] = []
         self.measure()
 
     @property
@@ -52,6 +54,7 @@ class Meter:
             if (process := self._processes.get(slot.index)) and process.is_up:
                 held += process.gate.touched
                 process.gate.may_page(self.pageable)
+                process.gate.rouse_sleepers()
                 self.report_paging(process)
                 may_wait = slot.request or process.gate.is_over  # whoever waited may have ended
                 if may_wait and (need := process.gate.need()):
@@ -66,6 +69,19 @@ class Meter:
         is_due = time.monotonic() > self._measured_at + MEASURE_SECONDS
         if has_freed or self._arena.unfreed or is_due:
             self.measure()
+        self.fit_crowds()
+
+    def room_for_a_crowd(self) -> int:
+        gates = (each.gate for each in self._processes.values() if each.is_up)
+        self._crowds = [each for each in gates if each.crowd.is_many]
+        return (self._machine.ledger.untouched + self._watchdog.slack) // max(len(self._crowds), 1)
+
+    def fit_crowds(self) -> None:
+        """Comes before memory that the machine has given away is used."""
+        if self._crowds:
+            room = self.room_for_a_crowd()
+            for gate in self._crowds:
+                gate.fit_crowd(room)
 
     def report_paging(self, process: TaskProcess) -> None:
         if paged := process.gate.paged():

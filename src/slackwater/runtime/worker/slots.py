@@ -241,6 +241,7 @@ class SlotDriver:
         elif isinstance(message, Window):
             process.gate.page(message, self._files.parent)
         elif isinstance(message, Allow):
+            self._meter.fit_crowds()
             process.gate.allow(message.allowance, message.denied, message.cleared)
         else:
             if slot.output is not None and slot.output.offset >= 0:
@@ -344,12 +345,13 @@ class SlotDriver:
         cap, allowance = self._settings.memory_limit, self._machine.slots.at(index).allowance
         self._has_forked |= parent is not None
         self._board.join(index)
+        ties, room = self._lookout.ties.address, self._meter.room_for_a_crowd
         self._processes[index] = process = TaskProcess(
             index,
             self._command() if parent is None else self._processes[parent],
             self._hear,
             self._slot_died,
-            Gate(cap, allowance, self._arena.descriptor, self._lookout.ties.address),
+            Gate(cap, allowance, self._arena.descriptor, ties, room),
         )
         process.gate.renew(self._lease)
         process.gate.may_page(self._meter.pageable)

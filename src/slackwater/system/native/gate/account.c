@@ -95,17 +95,21 @@ static int is_survey_due(void) {
     return measured_at > surveyed_at + MAX(SURVEY_US, 100 * survey_took);
 }
 
-static int has_forks(void) {
+/* What other members count on their parents to pay for. */
+static int64_t owed_to_forks(void) {
+    int64_t sum = 0;
     for (struct member *each = page->members; each < page->members + page->count; each++)
-        if (each != me && each->pid && each->resident > each->touched) return 1;
-    return 0;
+        if (each != me && each->pid) sum += MAX(each->resident + each->cached - each->touched, 0);
+    return sum;
 }
 
 /* Returns how much of what this process shared it seems to have copied since the last call. */
 static int64_t count_copies(int64_t growth) {
     struct rusage usage;
     getrusage(RUSAGE_SELF, &usage);
-    if (lent && now_us() > forked_at + SURVEY_US && !has_forks()) lent = replaced = 0;
+    int64_t owed = lent && now_us() > forked_at + SURVEY_US ? owed_to_forks() : INT64_MAX;
+    if (!owed) lent = replaced = 0;
+    if (page->window && replaced > owed) lent -= replaced - owed, replaced = owed; /* they have paged it */
     int64_t copied = (usage.ru_minflt - faults) * page_size;
     if (growth > 0 && growth < copied + MIB) copied = MAX(copied - growth, 0); /* no huge pages */
     /* What it frees may be its parent's, and then all that it has made instead is its own. */
@@ -188,7 +192,11 @@ static int64_t total(void) { return slackwater_total(page, page->denied); }
 
 /* A limit beyond the cap is no limit: the worker has gone, or has done with this tree. */
 static int lacks_clearance(void) {
-    return page->in_task && page->exposed > page->cleared && page->limit <= page->largest && !page->window;
+    int64_t crowd = 0;
+    for (struct member *each = page->members; uncounted && each < page->members + page->count; each++)
+        if (each->pid) crowd += each->uncounted;
+    int is_exposed = page->exposed > page->cleared && !page->window;
+    return page->in_task && page->limit <= page->largest && (is_exposed || crowd > page->admitted);
 }
 
 static int is_over(void) { return total() > page->limit || lacks_clearance(); }
@@ -208,6 +216,7 @@ static void publish(int64_t next) {
     me->covered = MIN(lent, resident + replaced);
     me->faults = faults;
     me->present = present;
+    me->uncounted = uncounted;
     me->wanted = sure + unsure;
     me->least = sure + (is_sampled() ? MIN(unsure, FILL_A_TICK * MIN(threads, 8)) : unsure);
     me->turn++;
@@ -257,7 +266,7 @@ static void keep_to_window(int64_t next) {
     int64_t room = resident + cached - excess;
     int has_moved = page_out(me, room - resident - page->window / 8, room / 2); /* `cached` may be too high */
     measure(0);
-    if (has_moved) least_held = resident + cached;
+    if (has_moved) least_held = resident + MIN(cached, last_counted()); /* other threads have gone on since */
     publish(next);
 }
 
@@ -293,6 +302,7 @@ static int has_room(int64_t allocated, int64_t coming) {
     publish(next);
     credit = issued;
     had_room_at = measured_at;
+    pace_all();
     return 1;
 }
 
@@ -431,6 +441,8 @@ static void after_fork(void) {
     me = NULL;
     is_root = 0;
     threads = cores = 1;
+    uncounted = 0;
+    forget_pacing();
     if (!page) return;
     begin();
     inherited = resident;

@@ -91,6 +91,20 @@ static int holds_text(int pid, const char *name, const char *wanted) {
 
 int is_zombie(int pid) { return holds_text(pid, "stat", ") Z "); }
 
+/* Whether a thread of it is running, or is in a system call that no signal has ended. */
+int is_awake(int pid) {
+    char path[48];
+    int found = 0;
+    sprintf(path, "/proc/%d/task", pid);
+    DIR *threads = opendir(path);
+    for (struct dirent *thread; threads && !found && (thread = readdir(threads));) {
+        sprintf(path, "task/%d/stat", atoi(thread->d_name));
+        found = holds_text(pid, path, ") R ") || holds_text(pid, path, ") D ");
+    }
+    if (threads) closedir(threads);
+    return found;
+}
+
 void mark_family(struct page *tree) {
     struct rlimit limit;
     getrlimit(RLIMIT_LOCKS, &limit);

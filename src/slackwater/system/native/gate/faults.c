@@ -3,7 +3,7 @@
  * A tick comes too late when many threads fill at once. So the kernel counts each thread's page
  * faults (see perf_event_open(2)), and signals it on the way back from the last of a step. That
  * needs nothing else to get a core, and never cuts a system call short. Where the kernel refuses a
- * counter, the thread has only its ticks and the guard. See journal/counting-page-faults.md.
+ * counter, pace.c stands in for it. See journal/counting-page-faults.md.
  */
 #include "gate.h"
 
@@ -21,6 +21,7 @@
 typedef void handler(int, siginfo_t *, void *);
 struct kernel_action { handler *handler; unsigned long flags, restorer; uint64_t mask; };
 
+cell uncounted;
 static handler *glibcs;
 static PER_THREAD long counter; /* its map, which keeps it open with no descriptor */
 static PER_THREAD int64_t step;
@@ -39,6 +40,7 @@ static void on_signal(int number, siginfo_t *cause, void *context) {
         if (glibcs) glibcs(number, cause, context);
     } else if (!has_libc()) return;
     else if (cause->si_code == POLL_IN) on_faults(step);
+    else if (cause->si_value.sival_int == PACE) allow_parking(), on_pace(is_restarting(context) ? 0 : number);
     else allow_parking(), on_tick(0); /* which comes only as a call returns */
 }
 
@@ -62,8 +64,7 @@ static int64_t choose_step(void) {
     return MAX(MIN(full, 2 * MIB) * FULL_STEPS * FULL_STEPS / (place * place), LEAST_STEP);
 }
 
-/* In a new thread, program or fork. A fork inherits neither the counter nor its map. */
-void start_counting(void) {
+static void open_counter(void) {
     long unit = getpagesize();
     struct perf_event_attr faults = {.type = PERF_TYPE_SOFTWARE, .size = sizeof faults,
                                      .config = PERF_COUNT_SW_PAGE_FAULTS, .exclude_kernel = 1};
@@ -79,8 +80,18 @@ void start_counting(void) {
     syscall(SYS_close, file);
 }
 
+/* In a new thread, program or fork. A fork inherits neither the counter nor its map. */
+void start_counting(void) {
+    open_counter();
+    if (counter > 0) return;
+    uncounted++;
+    start_pacing();
+}
+
 void stop_counting(void) {
     if (counter > 0) syscall(SYS_munmap, counter, (long)getpagesize());
+    else uncounted--;
+    stop_pacing();
 }
 
 /* Faults inside a system call are not counted. So a pool's thread first touches what it is about to

@@ -3,7 +3,8 @@
  * It needs nothing of the task or of the worker. It surveys every tree that is using the processor,
  * and stops with SIGSTOP one that is about to pass its limit by growth that its gate did not
  * announce. The worker sees that as any other wait for memory. No signal but SIGKILL ends a system
- * call, so a tree that grows although it is stopped is killed if the node would pass its cap.
+ * call, and that only after the kernel's next batch of pages. So a tree that grows although it is
+ * stopped is killed if the node could pass its cap meanwhile.
  *
  * It also stops a tree whose worker's lease has lapsed (see lease.c), and soon kills it: its servers
  * may have hung up, and a second run needs its locks. It ends every tree once the worker has gone.
@@ -40,20 +41,23 @@
 #define LEAST_GROWTH (256 << 10)
 #define LAST_GROWTH (3 * MIB) /* that a stopped tree may finish: a huge page, or part of a write */
 #define STOPPING_NS 1000000 /* of processor time, that it takes a tree to stop */
+#define LONGEST_LULL_US 1000000 /* without growth, in a long call */
 #define STORING 2 /* protocol.memory.Stage */
 
 struct tree {
     struct tree *next;
     struct page *page;
     struct family family;
-    struct relatives halted;
+    struct relatives halted, foreign; /* the second are those that are no members */
     struct holding last;
     int64_t cpu, surveyed_cpu, newest_pid, mapped; /* as they were at the last look, or search */
     int64_t grew_at, searched_at, rang_at;
     int64_t halted_at, halted_cpu; /* what it held and had used just after it was stopped */
     int64_t ran, queued, crowding; /* the last is how many times slower it runs for queueing */
     int64_t waited_under;          /* its limit, if it was waiting for more at the last look */
+    int64_t excused;               /* what its members had not noticed when they were found stopped */
     int64_t held_at;               /* its last look, while it is stopped for the lease */
+    int is_in_call, spared;        /* the second: how many processes its latest stop has left alone */
     int answers, was_running, was_paging, stays_over; /* the last: since it was let go on to page out */
 };
 
@@ -131,19 +135,52 @@ static int spare_pagers(struct page *page) {
     return found;
 }
 
-/* Parents stop first and go on last, so that none sees its child stop. */
-static void halt(struct tree *tree, int number) {
-    struct relatives *halted = &tree->halted;
+static struct relative *find(struct relatives *list, int pid) {
+    for (int at = 0; at < list->count; at++)
+        if (list->all[at].pid == pid) return &list->all[at];
+    return NULL;
+}
+
+static void note_foreign_growth(struct tree *tree) {
+    struct relatives before = tree->foreign, *living = &tree->family.living;
+    tree->foreign = (struct relatives){0};
+    for (int at = 0; tree->page->foreign && at < living->count; at++) {
+        struct relative each = living->all[at], *known = find(&before, each.pid);
+        if (member_of(tree->page, each.pid)) continue;
+        each.size = sizes_of(each.pid).anonymous, each.growth = each.size - (known ? known->size : 0);
+        add_relative(&tree->foreign, each);
+    }
+    free(before.all);
+}
+
+/* A stop ends a write that has moved some bytes, and only the gate goes on with that. So a program
+ * without it is left alone unless it is growing, or would see its child stop. */
+static int is_bystander(struct tree *tree, int pid) {
+    struct relative *known = find(&tree->foreign, pid);
+    for (int at = 0; known && at < tree->family.living.count; at++)
+        if (tree->family.living.all[at].parent == pid) return 0;
+    return known && (known->growth < LEAST_GROWTH || !is_awake(pid));
+}
+
+/* Parents stop first and go on last, so that none sees its child stop. Returns how many it has spared. */
+static int halt(struct tree *tree, int number, int spares_bystanders) {
+    int spared = 0;
     tree->page->stopped = 1;
     /* At once, as listing their children takes a millisecond. */
     if (!is_making_room(tree->page, tree->page->root)) stop_threads(tree->page->root);
     list_family(tree->page->root, &tree->family);
     for (int i = 0; i < tree->family.living.count; i++) {
-        int pid = tree->family.living.all[i].pid, at = 0;
-        while (at < halted->count && halted->all[at].pid != pid) at++;
-        if (at == halted->count) add_relative(halted, (struct relative){pid});
-        if (number == SIGKILL || !is_making_room(tree->page, pid)) kill(pid, number);
+        int pid = tree->family.living.all[i].pid, is_new = !find(&tree->halted, pid);
+        if (is_new && spares_bystanders && is_bystander(tree, pid)) {
+            spared++;
+            continue;
+        }
+        if (is_new) add_relative(&tree->halted, (struct relative){pid});
+        if (number != SIGKILL && is_making_room(tree->page, pid)) continue;
+        kill(pid, number);
+        if (i && is_new && number == SIGSTOP) stop_threads(pid);
     }
+    return spared;
 }
 
 /* Some may have left the tree meanwhile, as its root's orphans do. */
@@ -152,7 +189,7 @@ static void resume(struct tree *tree) {
     if (!tree->halted.count) list_family(tree->page->root, &tree->family); /* an earlier guard's */
     tree->page->resumed++;
     for (int at = halted->count; at--;) kill(halted->all[at].pid, SIGCONT);
-    tree->halted.count = 0;
+    tree->halted.count = tree->spared = 0;
     tree->page->stopped = 0;
 }
 
@@ -173,6 +210,7 @@ static void survey(struct tree *tree, int64_t now, int is_urgent) {
     if (!is_urgent && !is_due && used >= 0 && used < safe_ms * 1000000) return;
     tree->surveyed_cpu = tree->cpu;
     int64_t mapped = survey_processes(page, &tree->family);
+    note_foreign_growth(tree);
     /* Reading maps is slow, and a large result is always stored through a new one. */
     int in_maps = mapped != tree->mapped && page->stage != STORING;
     survey_shared(page, &tree->family, in_maps, is_due);
@@ -196,15 +234,37 @@ static int safe_wait(struct page *page) {
 static void hold(struct tree *tree, int64_t now, int has_run) {
     struct page *page = tree->page;
     if (has_run || !tree->held_at) {
-        halt(tree, SIGSTOP);
+        halt(tree, SIGSTOP, 0);
         tree->halted_at = holding_of(page).held, tree->halted_cpu = tree->cpu;
     }
     if (tree->held_at) page->waited += now - tree->held_at;
     tree->held_at = now;
     if (must_end(page) && (has_run || !page->overheld)) {
         page->overheld = 1;
-        halt(tree, SIGKILL);
+        halt(tree, SIGKILL, 0);
     }
+}
+
+/* A member notices its own growth at each tick, unless it is inside one call. Its other threads
+ * may notice for it meanwhile, so only a stop tells that the call has ended. */
+static int is_in_long_call(struct tree *tree, int64_t unnoticed, int64_t now) {
+    tree->excused = MIN(tree->excused, unnoticed);
+    if (now > tree->grew_at + LONGEST_LULL_US) return 0;
+    if (!tree->is_in_call && unnoticed <= tree->excused + FILL_A_TICK) return 0;
+    if (!tree->page->stopped) return 1;
+    for (int at = 0; at < tree->halted.count; at++)
+        if (!is_making_room(tree->page, tree->halted.all[at].pid) && is_awake(tree->halted.all[at].pid)) return 1;
+    return tree->excused = unnoticed, 0;
+}
+
+/* A call can fill only what is mapped. */
+static int64_t reach_of(struct tree *tree) {
+    int64_t untouched = 0;
+    for (int at = 0; at < tree->family.living.count; at++) {
+        struct sizes sizes = sizes_of(tree->family.living.all[at].pid);
+        untouched += MAX(sizes.writable - sizes.anonymous, 0);
+    }
+    return MIN(untouched, tree->page->reach);
 }
 
 /* Returns whether the tree is running. */
@@ -213,7 +273,7 @@ static int look(struct tree *tree, int64_t now) {
     if (!page->root) return 0;
     int64_t cpu = cpu_time(&tree->family);
     int is_running = cpu != tree->cpu || !tree->family.living.count;
-    int is_growing = now < tree->grew_at + CALM_US;
+    int is_growing = now < tree->grew_at + CALM_US || tree->is_in_call;
     tree->cpu = cpu;
     if (must_hold(page)) return hold(tree, now, is_running), is_running;
     tree->held_at = 0;
@@ -229,7 +289,7 @@ static int look(struct tree *tree, int64_t now) {
     int is_waiting = slackwater_total(page, denied) - guards_margin(page, denied) > page->limit;
     int has_waited = is_waiting && tree->waited_under == page->limit;
     int64_t unannounced =
-        has_waited ? growth : MIN(holding.unannounced - tree->last.unannounced, growth);
+        has_waited || tree->is_in_call ? growth : MIN(holding.unannounced - tree->last.unannounced, growth);
     tree->waited_under = is_waiting ? page->limit : 0;
     int64_t most_surge = page->largest / (is_wide(tree) && !denied ? 8 : 32);
     if (page->surge > most_surge) page->surge = most_surge;
@@ -248,19 +308,20 @@ static int look(struct tree *tree, int64_t now) {
     if (may_page_out && page->stopped && spare_pagers(page)) may_page_out = 0; /* the others would outgrow them */
     tree->was_paging = page->window > 0;
     tree->stays_over = is_over && (tree->stays_over || (page->stopped && may_page_out));
-    if (page->stopped && (!is_over || may_page_out)) resume(tree);
-    else if (is_over && unannounced >= LEAST_GROWTH) {
-        int is_unstoppable =
-            page->stopped && holding.held > MAX(page->limit, tree->halted_at + LAST_GROWTH);
+    tree->is_in_call = is_in_long_call(tree, holding.unnoticed, now);
+    int64_t distance = tree->is_in_call ? page->largest - node_memory(page) - reach_of(tree) : INT64_MAX;
+    if (page->stopped && !tree->is_in_call && (!is_over || may_page_out)) resume(tree);
+    else if ((is_over || distance < FILL_A_TICK) && unannounced >= LEAST_GROWTH) {
+        int has_grown = page->stopped && holding.held > tree->halted_at + LAST_GROWTH;
         /* An idle tree grows when another writes to a file that both have open. */
-        is_unstoppable &= page->in_task || cpu > tree->halted_cpu + STOPPING_NS;
+        int is_unstoppable = has_grown && !tree->spared && (page->in_task || cpu > tree->halted_cpu + STOPPING_NS);
         int64_t margin = MIN(page->surge, page->largest / 32);
-        if (is_unstoppable && node_memory(page) + margin > page->largest)
+        int is_within_reach = distance < 0 && holding.held > tree->halted_at + READ_PIECE + LAST_GROWTH;
+        if (is_unstoppable && (is_within_reach || (holding.held > page->limit && node_memory(page) + margin > page->largest)))
             page->outgrew = holding.held;
-        int was_stopped = page->stopped;
-        halt(tree, page->outgrew ? SIGKILL : SIGSTOP);
-        if (!was_stopped && !tree->stays_over)
-            survey(tree, now, 1), tree->halted_at = holding_of(page).held, tree->halted_cpu = cpu;
+        int starts_afresh = page->stopped ? has_grown && tree->spared : !tree->stays_over;
+        tree->spared = halt(tree, page->outgrew ? SIGKILL : SIGSTOP, !has_grown && !page->outgrew);
+        if (starts_afresh) survey(tree, now, 1), tree->halted_at = holding_of(page).held, tree->halted_cpu = cpu;
         tree->rang_at = 0;
     }
     if (page->stopped && (page->answers != tree->answers || now > tree->rang_at + RING_US)) {
@@ -292,7 +353,7 @@ static void forget(struct tree **link) {
     if (tree->page->stopped) resume(tree);
     munmap(tree->page, sizeof *page);
     *link = tree->next;
-    forget_family(&tree->family), free(tree->halted.all), free(tree);
+    forget_family(&tree->family), free(tree->halted.all), free(tree->foreign.all), free(tree);
 }
 
 /* Asks to run as soon as it wakes. The first needs Linux 6.12, and the second privileges. */
@@ -332,7 +393,7 @@ __attribute__((constructor)) static void keep_guard(void) {
             if (active_at == now || !is_quiet) wait = MIN(wait, MIN(awake, LOOK_MS * crowding));
             if (tree->page->in_task) wait = MIN(wait, safe_wait(tree->page));
             if (is_wide(tree)) wait = MIN(wait, awake / LOOK_MS * CLOSE_MS);
-            if (now < tree->grew_at + CALM_US) wait = CLOSE_MS;
+            if (now < tree->grew_at + CALM_US || tree->is_in_call) wait = CLOSE_MS;
             link = &tree->next;
         }
     }

@@ -175,6 +175,7 @@ static void *keep_trimming(void *unused) {
         if (wanted && (wanted >= page->free_heap || !trim_end(wanted))) malloc_trim(0);
         if (wanted) page->untidy = 0;
         const struct timespec *rest = follow_lease();
+        pace_all();
         if (page->window) page_if_due(), read_around(), rest = &tick;
         syscall(SYS_futex, &page->trims, FUTEX_WAIT, trims, rest);
     }

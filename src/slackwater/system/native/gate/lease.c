@@ -107,6 +107,7 @@ EXPORT void slackwater_begin_task(void) {
     await_renewal(); /* first, so that the guard does not stop a process for one round trip */
     count_files_from_now();
     time_task();
+    pace_all();
     page->fenced = 1;
     pthread_mutex_lock(&lock);
     int is_followed = set_for != 0;

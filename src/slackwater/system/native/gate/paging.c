@@ -286,6 +286,8 @@ int64_t paged_in(struct member *me, int64_t mapped) {
     return counted + MAX(faulted, MAX(now.read - then.read, mapped - then.mapped));
 }
 
+int64_t last_counted(void) { return counted; }
+
 int has_new_granule(void) { return granule != page->granule; }
 
 static uint64_t signals; /* that the thread which pages out had blocked */
@@ -339,6 +341,7 @@ int page_out(struct member *me, int64_t least, int64_t kept) {
         then = traffic_of(me, INT64_MAX);
         me->on_disk = size_on_disk();
     }
+    me->turn |= 1; /* until its next report, as a survey would take its faults meanwhile for growth */
     go_on(me);
     return moves && !error;
 }

@@ -47,7 +47,7 @@ struct sizes sizes_of(int pid) {
     sprintf(path, "/proc/%d/statm", pid);
     if (!read_numbers(path, statm, 6)) return (struct sizes){0};
     return (struct sizes){(statm[1] - statm[2]) * unit, statm[1] * unit,
-                          (statm[0] - statm[5]) * unit};
+                          (statm[0] - statm[5]) * unit, statm[5] * unit};
 }
 
 static struct history history_of(int pid) {
@@ -245,14 +245,14 @@ void disown_shared_memory(void) {
 
 /* What the tree really holds, by its members' reports and the latest survey. */
 struct holding holding_of(struct page *tree) {
-    int64_t unannounced = tree->correction + tree->foreign, held = unannounced + tree->shared;
+    int64_t unannounced = tree->correction + tree->foreign, held = unannounced + tree->shared, unnoticed = 0;
     for (struct member *each = tree->members; each < tree->members + tree->count; each++) {
         if (!each->pid) continue;
         int64_t figure = tree->denied ? each->least : each->wanted, touched = each->touched;
         touched -= each->freed_in == each->turn ? each->freed : 0;
-        held += MAX(touched, 0), unannounced += MAX(touched - figure, 0);
+        held += MAX(touched, 0), unnoticed += MAX(touched - figure, 0);
     }
-    return (struct holding){held, unannounced};
+    return (struct holding){held, unannounced + unnoticed, unnoticed};
 }
 
 EXPORT int64_t slackwater_held(struct page *tree) { return holding_of(tree).held; }

@@ -116,7 +116,7 @@ static void *run_thread(void *given) {
     count_threads(1);
     start_timer();
     if (is_root) add_alarm();
-    if (is_root && page->burst + page->exposed) settle(0, 0);
+    if (uncounted || (is_root && page->burst + page->exposed)) settle(0, 0);
     pthread_setspecific(ending, &ending);
     return start.function(start.argument);
 }

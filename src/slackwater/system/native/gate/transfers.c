@@ -18,7 +18,6 @@
 #include <sys/time.h>
 #include <sys/ucontext.h>
 
-#define READ_PIECE (8 * MIB)
 #define WRITE_PIECE MIB
 #define WHOLE SIZE_MAX /* as the size of a piece */
 
@@ -43,7 +42,9 @@ static int is_unrestarted(int file) {
     if (errno != EINTR) return 0;
     getsockopt(file, SOL_SOCKET, SO_RCVTIMEO, &in, &(socklen_t){sizeof in});
     getsockopt(file, SOL_SOCKET, SO_SNDTIMEO, &out, &(socklen_t){sizeof out});
-    return errno = EINTR, timerisset(&in) || timerisset(&out);
+    int has_timeout = timerisset(&in) || timerisset(&out);
+    if (has_timeout) rest_pace();
+    return errno = EINTR, has_timeout;
 }
 
 /* The kernel tells of a broken connection only once, so that can't wait for the next call. */
@@ -60,6 +61,7 @@ static int is_told_once(int error) {
     do before = interruptions(), part = MIN(size - done, most), more = call; \
     while (more > 0 ? (done += more) < size && ((size_t)more == part || (interruptions() != before && (is_owed))) \
                     : more < 0 && interruptions() != before && is_unrestarted(file)); \
+    resume_pace(); \
     done && !(more < 0 && is_told_once(errno)) ? (ssize_t)done : more; })
 
 /* Whether all that it has is there already, so that a second read never waits for a writer.

@@ -26,7 +26,9 @@ static sigset_t *with_own_signals(sigset_t *set) {
     sigset_t own, before; \
     sigemptyset(&own); \
     pthread_sigmask(SIG_BLOCK, with_own_signals(&own), &before); \
+    rest_pace(); \
     __auto_type outcome = call; \
+    resume_pace(); \
     int saved = errno; \
     pthread_sigmask(SIG_SETMASK, &before, NULL); \
     errno = saved; \
