@@ -89,7 +89,7 @@ def test_tasks_that_wait_for_a_disk_are_not_offered_more_slots(
     watcher = sightings.Sightings(lambda seen: say(desk, "a", seen))
     for spec in specs[:20]:
         group = desk.cluster.tasks[spec.key].group.number
-        watcher.look([sightings.Running(spec.key, group, float("inf"), 7)])
+        watcher.look([sightings.Running(spec.key, group, float("inf"), 7)], {})
         finish(desk, spec.key)
     assert main_cause(report(desk))[1].endswith(advice)
     said = notes_on(report(desk).job).remarks

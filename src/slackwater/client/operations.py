@@ -176,6 +176,7 @@ class Operations(Connection):
 
 
 def _as_in_dask(worker: dict[str, Any]) -> dict[str, Any]:
+    spilled = worker["on_disk"] - worker["paged"]
     return {
         "type": "Worker",
         "id": worker["name"],
@@ -185,8 +186,8 @@ def _as_in_dask(worker: dict[str, Any]) -> dict[str, Any]:
         ),
         "metrics": {
             "memory": worker["overhead"] + worker["task_memory"] + worker["in_memory"],
-            "managed_bytes": worker["in_memory"] + worker["on_disk"],
-            "spilled_bytes": {"memory": worker["on_disk"], "disk": worker["on_disk"]},
+            "managed_bytes": worker["in_memory"] + spilled,
+            "spilled_bytes": {"memory": spilled, "disk": spilled},
         },
     }
 

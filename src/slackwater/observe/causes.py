@@ -17,6 +17,7 @@ from slackwater.observe.job_notes import (
     is_short_of_cores,
     is_thrashing,
     obstacle_text,
+    paging_text,
     straggler_text,
     thrashing_text,
 )
@@ -86,8 +87,19 @@ def main_cause(report: Report) -> tuple[str, str]:
     cause, sentence = _main_cause(report)
     if report.job.obstacle and cause == "failed":
         sentence += f" {obstacle_text(report.job.obstacle)}"
+    if (paging := report.job.paging) and cause not in ("failed", "stuck") and _is_paged(report):
+        cause, sentence = "memory", paging_text(paging)
+    elif paging:
+        sentence += f" {paging_text(paging)}"
     sentence += _paged(report) + _cut(report)
     return cause, sentence + "".join(f" Slow meanwhile was {each}." for each in report.slow)
+
+
+def _is_paged(report: Report) -> bool:
+    """Whether half of its running tasks are."""
+    latest = report.timeline[-max(int(2 * UNREPORTED_SECONDS / report.step), 2) :]
+    running = max((step.running for step in latest), default=0.0)
+    return bool(report.job.paging and 2 * report.job.paging.tasks >= round(running))
 
 
 def _paged(report: Report) -> str:

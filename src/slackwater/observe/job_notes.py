@@ -5,7 +5,7 @@ from __future__ import annotations
 from msgspec import Struct
 
 from slackwater.observe.text import count_text, seconds_text, size_text
-from slackwater.protocol.views import JobError, JobView, Obstacle, Straggler
+from slackwater.protocol.views import JobError, JobView, Obstacle, Paging, Straggler
 
 SHORT_OF_CORES = 0.6  # of its running tasks, computing where no core was spare
 WAITING = 0.5  # of its running tasks, in one kind of wait
@@ -32,7 +32,9 @@ def notes_on(job: JobView) -> Notes:
     remarks, straggler = [], job.straggler
     if job.obstacle:
         faults.append(obstacle_text(job.obstacle))
-    if straggler and (straggler.task.running or 4 * straggler.task.seconds >= job.seconds):
+    if job.paging:
+        remarks.append(paging_text(job.paging))
+    elif straggler and (straggler.task.running or 4 * straggler.task.seconds >= job.seconds):
         remarks.append(straggler_text(straggler))
     elif is_short_of_cores(job):
         remarks.append(f"The cores {'are' if job.state == 'running' else 'were'} the limit.")
@@ -84,6 +86,16 @@ def thrashing_text(job: JobView) -> str:
 def io_text(job: JobView) -> str:
     wait = "wait" if job.state == "running" else "waited"
     return f"Its tasks {wait} for disk I/O {job.in_io:.0%} of the time"
+
+
+def paging_text(paging: Paging) -> str:
+    others = paging.tasks - 1
+    who = f"{paging.task.name} on worker {paging.task.worker}"
+    who += f" and {count_text(others, 'other task')} do" if others else " does"
+    return (
+        f"{who} not fit in memory, so {size_text(paging.on_disk)} is paged to disk. "
+        "Smaller pieces, or a worker with more memory, would help."
+    )
 
 
 def straggler_text(straggler: Straggler) -> str:

@@ -69,7 +69,7 @@ def _plain_gauges(status: Status) -> list[tuple[str, str, float]]:
         ("tasks", "Tasks known to the scheduler", status.tasks),
         ("slots", "Slots of all workers", sum(worker.slots for worker in workers)),
         ("memory_limit_bytes", "All workers' caps", sum(each.memory_limit for each in workers)),
-        ("disk_bytes", "Results on workers' disks", sum(each.on_disk for each in workers)),
+        ("disk_bytes", "Results on workers' disks", sum(e.on_disk - e.paged for e in workers)),
         (
             "fullest_worker_ratio",
             "Share of its cap that the fullest worker uses",

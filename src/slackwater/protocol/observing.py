@@ -68,6 +68,7 @@ class Sighting(Record):
     step: str = ""  # its name, unless its process is too deep in C to say
     seconds: float = 0.0
     in_io: int = 0  # those looked at that waited for a disk
+    paged: dict[int, int] = {}  # bytes of their own memory that are on disk, by key
 
 
 class Seen(Message):

@@ -61,6 +61,7 @@ class WorkerView(Struct):
     packed: int = 0  # the plain size of the results that are packed in its memory
     zone: str = ""
     actors: int = 0
+    paged: int = 0  # the part of `on_disk` that is running tasks' own memory
 
 
 class LostWorker(Struct):
@@ -101,6 +102,14 @@ class TaskTime(Struct):
     worker: str
     seconds: float
     running: bool = False
+
+
+class Paging(Struct):
+    """A job's tasks that are being paged now."""
+
+    task: TaskTime  # the one that has most on disk
+    tasks: int
+    on_disk: int
 
 
 class Straggler(Struct):
@@ -157,6 +166,7 @@ class JobView(Struct):
     is_queued: bool = False  # it is a script that waits for a worker
     is_guess: bool = False  # `done` is, since much of the work left is of a kind not yet timed
     stage: Stage | None = None
+    paging: Paging | None = None
 
     @property
     def shown_state(self) -> str:

@@ -42,7 +42,7 @@ def note_seen(cluster: Cluster, worker: Worker, seen: Seen) -> None:
         group.report.asleep += each.looks - each.computing - each.in_io
         if each.looks:
             worker.computing += (each.computing / each.looks - worker.computing) / 4
-        if each.key:
+        if each.key or each.paged:
             group.long_running[worker] = cluster.now, each
         elif group.long_running:
             group.long_running.pop(worker, None)

@@ -31,7 +31,9 @@ class Lookout:
         self._on_disk: dict[tuple[int, int], float] = {}  # seconds, by process and call
 
     def tick(self) -> None:
-        self.sightings.look(running := self.running())
+        pagers = ((task.run.key, slot.pager) for slot, task, _ in self._at_work())
+        paged = {key: pager.latest.on_disk for key, pager in pagers if pager}
+        self.sightings.look(running := self.running(), paged)
         hindered = self._hindrances.measure(running)
         for slot, _, process in self._at_work():
             if may_have_commanded(process.gate.shared):

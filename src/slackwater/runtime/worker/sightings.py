@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from math import inf
 from typing import NamedTuple
 
@@ -65,8 +65,8 @@ class Sightings:
             if len(self._slowest) > REMEMBERED_GROUPS:
                 del self._slowest[next(iter(self._slowest))]
 
-    def look(self, running: list[Running]) -> None:
-        """Called on each tick."""
+    def look(self, running: list[Running], paged: Mapping[int, int]) -> None:
+        """Called on each tick. `paged` has the bytes on disk of those that are paged, by key."""
         now, (called, used) = time.monotonic(), self._called
         self._called = now, time.process_time()
         if now - called - (self._called[1] - used) > HALTED_SECONDS:
@@ -81,6 +81,8 @@ class Sightings:
             if now - began > max((seen := groups[each.group]).seconds, LONG_SECONDS):
                 seen.key, seen.step = each.key, step
                 seen.seconds = now - began
+            if each.key in paged:
+                seen.paged[each.key] = paged[each.key]
         sample = random.sample(running, min(len(running), MOST_SAMPLED))
         found = [(groups[e.group], self._cores.activity(process_tree(e.pid))) for e in sample]
         computing = sum(activity == "computing" for _, activity in found)

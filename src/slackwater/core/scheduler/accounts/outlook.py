@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterator
 from functools import cached_property
 from itertools import islice
+from operator import itemgetter
 
 from slackwater.core.scheduler.accounts.account import Account
 from slackwater.core.scheduler.accounts.jobs import job_view
@@ -12,7 +13,7 @@ from slackwater.core.scheduler.accounts.work import work_of
 from slackwater.core.scheduler.placement.constraints import has_resources, resources_of, tied_to
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import QUEUED, RESERVING, Group, Job, Task, Worker
-from slackwater.protocol.views import JobView, Obstacle, Stage, Straggler, TaskTime
+from slackwater.protocol.views import JobView, Obstacle, Paging, Stage, Straggler, TaskTime
 
 STRAGGLING = 4  # times as long as the tasks like it
 STALE_SECONDS = 2.0  # for what a worker last said of a job's tasks
@@ -42,6 +43,7 @@ class Outlook:
         view.straggler = max(found, key=lambda s: (s.task.running, s.task.seconds), default=None)
         view.done = view.finished / max(view.tasks, 1)
         if view.state == "running":
+            view.paging = self._paging(job)
             self._foresee(account, view)
         return view
 
@@ -50,11 +52,34 @@ class Outlook:
         found = [*self._running(group), *group.report.slowest]
         return sorted(found, key=lambda each: -each.seconds)
 
+    def paged_on(self, worker: Worker) -> int:
+        """Bytes of its running tasks' own memory that are on its disk."""
+        groups = {task.group for task in (*worker.assigned.values(), *worker.seceded.values())}
+        return sum(size for group in groups for _, size in self._paged(group, worker))
+
+    def _paged(self, group: Group, worker: Worker) -> Iterator[tuple[Task, int]]:
+        when, seen = group.long_running.get(worker, (0.0, None))
+        if seen and self._cluster.now - when <= STALE_SECONDS:
+            yield from ((task, n) for key, n in seen.paged.items() if (task := worker.task(key)))
+
+    def _paging(self, job: Job) -> Paging | None:
+        found = [
+            (size, TaskTime(task.name, worker.name, seen.seconds, running=True))
+            for group in job.groups.values()
+            for worker, (_, seen) in group.long_running.items()
+            for task, size in self._paged(group, worker)
+        ]
+        if not found:
+            return None
+        largest = max(found, key=itemgetter(0))[1]
+        return Paging(largest, len(found), sum(size for size, _ in found))
+
     def _running(self, group: Group) -> Iterator[TaskTime]:
         for worker, (when, seen) in list(group.long_running.items()):
-            age = self._cluster.now - when
-            if (task := worker.task(seen.key)) is None or age > STALE_SECONDS:
-                del group.long_running[worker]
+            age, task = self._cluster.now - when, worker.task(seen.key)
+            if task is None or age > STALE_SECONDS:
+                if not any(self._paged(group, worker)):
+                    del group.long_running[worker]
                 continue
             name = seen.step or task.name
             if not any(each.name == name for each in group.report.slowest) or task.made:

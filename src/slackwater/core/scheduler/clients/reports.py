@@ -298,7 +298,7 @@ class Reports:
         }
 
     def _worker_view(self, worker: Worker) -> views.WorkerView:
-        health = worker.health
+        health, paged = worker.health, Outlook(self._cluster).paged_on(worker)
         avoided = next(iter(self._cluster.avoided.get(worker, {}).values()), "")
         paused = health.paused or (worker.shunned_for if worker.shunned else avoided)
         state = "retiring" if worker.retiring else "paused" if paused else "running"
@@ -317,7 +317,7 @@ class Reports:
             health.overhead,
             health.task_memory,
             health.in_memory,
-            health.on_disk,
+            health.on_disk + paged,
             health.peak,
             health.spilled,
             health.read_back,
@@ -330,6 +330,7 @@ class Reports:
             packed=health.packed,
             zone=worker.zone,
             actors=len(self._cluster.actors_on(worker)),
+            paged=paged,
         )
 
     @staticmethod
