@@ -125,3 +125,14 @@ def test_so_is_one_whose_report_comes_late_and_without_its_copy():
     desk.worker("a", recent=[(key, key, 0, 0)], reports=[done])
     desk.wait(6)
     assert desk.cluster.tasks[key].has_effect and runs(desk, "a") == [key]
+
+
+@pytest.mark.parametrize(("size", "is_short"), [(30 * MIB, False), (100 * MIB, True)])
+def test_what_came_of_one_takes_its_place_only_if_the_room_is_running_short(size, is_short):
+    desk, client = started()
+    part = client.submit([table := writes(desk, client, size)])
+    assert saved(desk) == [table]
+    client.change(clients.Release, [table])
+    say(desk, "a", report(part, table, size=MIB))
+    desk.wait(1)
+    assert saved(desk) == [part] * is_short

@@ -75,6 +75,7 @@ class _Bundle:
 class _Survey:
     """One pass through the lineages of a session's results."""
 
+    has_room: bool  # so the large results that were saved for their side effects may as well stay
     bundles: list[_Bundle] = field(default_factory=list)
     visited: KeyMap[_Bundle] = field(default_factory=KeyMap)  # tasks
     steps: int = 0
@@ -108,7 +109,11 @@ class _Survey:
                 met[earlier] = None
             else:
                 self.visited[task.key] = bundle
-                cost += TASK_BYTES + (result.size if result.literal else len(task.payload))
+                size = result.size if result.literal else len(task.payload)
+                is_free = (
+                    self.has_room and task.has_effect and result.literal and size > SMALL_SAVE_BYTES
+                )
+                cost += TASK_BYTES + size * (not is_free)
                 bundle.tasks += 1
                 bundle.once_held += result.watched
                 stack += task.deps
@@ -310,7 +315,8 @@ class Saving:
 
     def _survey(self, session: Session, latest: Result | None) -> Chore:
         """A loop that submits ahead holds no finished result, but `latest` is one that it held."""
-        survey = _Survey()
+        most_of_it = self._cluster.settings.saved_per_user * 3 // 4
+        survey = _Survey(self._quota.may_save(session.principal, most_of_it or 1))
         newest = [latest] if latest is not None and latest.key not in session.held else []
         for page in chain([newest], session.held.pages()):
             for result in page:
