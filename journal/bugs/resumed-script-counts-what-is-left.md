@@ -9,7 +9,7 @@ Status: open
   file, by any code or program, an object, rows of a database, a service, a variable, a queue or a dataset.
   Nor may it end before it has come to all those tasks.
 - **Left:** Asking which files exist, or how large they are, unless tasks have removed some from a
-  local folder that it lists. A listing does not show what the script does with it. Refusing those would refuse
+  folder that it lists. A listing does not show what the script does with it. Refusing those would refuse
   `read_csv("day/*.csv").to_parquet("day/out")`, and every header that is written only if it is missing.
   It takes tasks whose arguments don't say which item they are for. Give each task its item.
 - **Test:** `tests/recall/test_open_restarts.py::test_a_task_for_each_file_that_is_still_missing`, and for

@@ -181,3 +181,25 @@ def test_set_up_may_add_a_line_to_its_tasks_log(night, tmp_path):  # noqa: F811
         """
     )
     assert (tmp_path / "rows").read_text() == "row "
+
+
+def test_a_listing_of_objects_that_its_tasks_have_taken_is_a_read(night):  # noqa: F811
+    pytest.importorskip("botocore")
+    night(
+        """
+        def bucket():
+            from botocore import awsrequest, session
+
+            place = "s3", "x", None, False, None, "http://127.0.0.1:1", "x", "x"
+            s3 = session.Session().create_client(*place)
+            answer = awsrequest.AWSResponse("", 200, {}, None), {}
+            s3.meta.events.register("before-call", lambda **_: answer)
+            return s3
+
+        bucket().list_objects_v2(Bucket="lake", Prefix="inbox/")
+        client.submit(lambda: bucket().delete_object(Bucket="lake", Key="inbox/a")).result()
+        lose()
+        """,
+        status=125,
+        says="it lists lake/inbox",
+    )

@@ -64,7 +64,8 @@ class Digests:
 
     def add(self, name: str) -> None:
         digests = list(map(path_digest, with_folders(os.fsencode(name))))
-        if len(self._untold) < steps.MOST_CHANGED and self._known.isdisjoint(digests):
+        has_room = len(self._known) * len(digests[0]) < steps.MOST_CHANGED
+        if has_room and self._known.isdisjoint(digests):
             self._known.add(digests[0])
             self._untold += digests[0]
 
@@ -90,7 +91,8 @@ class Changes:
         self._stored: set[str] = set()  # paths that the scheduler will judge
         self._fresh: set[str] = set()  # those that it has made since its last submission
         self._clearing = ""
-        self._cleared, self._gone = Digests(), Digests()  # see `steps.Clearing`
+        self._cleared = Digests()  # see `steps.Clearing`
+        self._gone = Digests()  # of what the runs that no longer stand have left
         self._going = list[str]()  # cleared after its tasks had changed them
 
     def __enter__(self) -> Self:
@@ -173,12 +175,12 @@ class Changes:
         elif kind == kinds.CLEARING:
             self._clearing = text and text.rstrip("/") + "/"
         elif kind == kinds.LISTING:
-            self._listing(os.path.realpath(text))
+            self._listing(os.path.realpath(text) if text.startswith("/") else text)
         elif kind == kinds.SUBMITTING:
-            for name in filter(_is_gone, self._going):
-                self._gone.add(name)
-            self._going.clear()
-            self._tell_cleared()
+            went, going, self._going = Digests(), self._going, []
+            for name in filter(_is_gone, going):
+                went.add(name)
+            self._tell_cleared(went=went.take())
         elif kind == kinds.ADDING:
             self._tell_cleared(addition(os.fsencode(text)))
         elif kind in (kinds.EMPTYING, kinds.ABSENT):
@@ -186,6 +188,7 @@ class Changes:
             if kind == kinds.ABSENT or text[:1] != "/" or text[-1] == "/" or os.path.exists(text):
                 self._note_cleared(text)
         elif kind == kinds.CONNECTING:
+            self._tell_cleared()  # as it may be about to submit tasks
             for name in SERVERS, OBJECTS:
                 self._change(kinds.UNCLEAR, name)
         elif kind == kinds.BLIND:
@@ -226,15 +229,15 @@ class Changes:
             self._wrote = None
         if path_digest(os.fsencode(name)) not in self._written():
             self._cleared.add(name)
-            if not self.rehearsal:
+            if self._first_run > 1 and not self.rehearsal:
                 self._gone.add(name)
         elif self.is_resuming:
             self._cleared.add(name)
         elif name.startswith("/") and not self._is_busy:
             self._going.append(name)
 
-    def _tell_cleared(self, added: bytes = b"") -> None:
-        cleared, gone, self._gone = self._cleared.take(), self._gone.take(), Digests()
+    def _tell_cleared(self, added: bytes = b"", went: bytes = b"") -> None:
+        cleared, gone = self._cleared.take(), (self._gone.take() + went)[: steps.MOST_CHANGED]
         if cleared or added or gone:
             self._ask(steps.Clearing(self._key, self._runner, cleared, added, gone))
 
@@ -249,7 +252,7 @@ class Changes:
             target = os.path.realpath(path)
             if not os.path.islink(target):  # as in a loop
                 self._change(kinds.UNCLEAR, target + "/" * os.path.isdir(target))
-        if is_removal:
+        if is_removal and path not in self._fresh:
             is_folder = path.startswith("/") and os.path.isdir(path) and not os.path.islink(path)
             self._note_cleared(path := path.rstrip("/") + "/" if is_folder else path)
         elif kind == kinds.NEW and self._first_run > 1:

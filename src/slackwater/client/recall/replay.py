@@ -192,6 +192,7 @@ def records(session: Session, steps: int) -> bool:
     is_recorded = current.named < MOST_RECORDED and steps < 4 * MOST_RECORDED
     if not is_recorded:
         current.stop_looking(session)
+        tell_driver(SUBMITTING)
     if (overwrite := overwriting.pending.get()) and not current.is_looking:
         overwrite.go_ahead()
     return is_recorded

@@ -19,6 +19,7 @@ from slackwater.system import writes
 from slackwater.system.changes import (
     ANSWERED,
     EMPTYING,
+    LISTING,
     READING,
     REMOVED,
     REMOVING,
@@ -67,6 +68,9 @@ class _Buckets(Buckets):
         if operation in REMOVALS:
             answers = [tell_driver(REMOVING, e) for e in objects_changed_by(operation, request)]
             return all(answers)
+        if operation in ("ListObjects", "ListObjectsV2") and _reads_matter:
+            folder = f"{request.get('Bucket')}/{request.get('Prefix', '')}".rpartition("/")[0]
+            tell_driver(LISTING, folder)
         super()._announce(client, operation, request)
         if (model := client.meta.service_model).service_name not in _NO_CHANGES:
             method = model.operation_model(operation).http.get("method")
@@ -121,9 +125,13 @@ class _Databases(Databases):
         is_at_hand = not (cursor.name or cursor.connection.async_) and cursor.description
         if not is_at_hand or cursor.rowcount > MOST_COMPARED:
             return _note_read(SERVERS)
-        rows = cursor.fetchall()
-        if rows:
-            cursor.scroll(0, "absolute")
+        try:
+            rows = cursor.fetchall()
+        except (ValueError, TypeError, cursor.connection.Error):  # if the script fetches that row
+            return _note_read(SERVERS)
+        finally:
+            if cursor.rowcount:
+                cursor.scroll(0, "absolute")
         _queries[query := xxh3_64_hexdigest(cursor.query)] += 1
         name, version = f"{query} {_queries[query]}", xxh3_64_hexdigest(ascii(rows).encode())
         log_write(os.environ[CHANGES_VARIABLE], ANSWERED, name, version)

@@ -196,7 +196,7 @@ class Effects:
             left.add(b"")
         changes = (*names, *databases, *filter(None, signed[ADDED]))
         names = [each for name in changes for each in with_folders(name)]
-        names += (taken_from(e.rpartition(b"/")[0]) for e in signed[CLEARED] if e[:1] == b"/")
+        names += (taken_from(e.rpartition(b"/")[0]) for e in signed[CLEARED] & left)
         return _packed(names, set() if is_repeatable else left, is_cut)
 
     def _is_free(self, name: bytes) -> bool:
