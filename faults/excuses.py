@@ -6,15 +6,18 @@ import math
 import re
 
 from faults.generations import DESTROYING, could_return
-from faults.plan import FORGETTING, SICKNESSES, Fault
+from faults.plan import FORGETTING, SICKNESSES, SILENCES, Fault
 from faults.record import Injected, Outcome, Record
 from slackwater.protocol.clients import Submit
 from slackwater.protocol.tasks import Run
 
 SILENT_SECONDS = 30.0  # from a lock's holder, after which those who wait are told
 AFTERMATH_SECONDS = 1.0  # after a fault, in which the link that it broke may not have closed yet
+LEASE_SECONDS = 3.0  # of silence, for which a worker surely keeps its tasks
 UNREPEATABLE = {"ResultDiverged", "FileNotFoundError"}  # the second from `unseeded_once`
 _LOSING_NO_RUN = ("stall", "cut-client", "cut-peers", "corrupt-wire", "twin", "garbage", "retire")
+_ACTORS = ("ordered_calls", "dropped_calls", "shared_actor")
+_ENDING_PROCESSES = ("kill", "kill-task", "vanish", "abandon", "terminate")
 _LOCKING = ("locked", "serialised")
 
 
@@ -47,9 +50,22 @@ def excuses(record: Record, outcome: Outcome) -> set[str]:
     is_once = outcome.kind == "appended" and "marked once" in outcome.text
     if is_once and _met_by_failed_task(record, outcome, before).difference(_LOSING_NO_RUN):
         allowed.add("KilledWorker")
+    if outcome.kind in _ACTORS and _may_have_lost_actor(record, outcome, before):
+        allowed |= {"DataLost", "KilledWorker"}
     if outcome.kind in _LOCKING and any(fault.seconds > SILENT_SECONDS for fault in faults):
         allowed.add("HolderSilent")
     return allowed
+
+
+def _may_have_lost_actor(record: Record, outcome: Outcome, before: list[Injected]) -> bool:
+    """Only with its process, or its worker's lease. Nothing that is optional may end it."""
+    met = [each for each in before if each.ended + AFTERMATH_SECONDS > outcome.began]
+    for name in [outcome.place] if outcome.place else [node.name for node in record.plan.nodes]:
+        own = [each.fault for each in met if each.fault.victim == name]
+        silent = sum(fault.seconds for fault in own if fault.kind in SILENCES)
+        if silent > LEASE_SECONDS or any(fault.kind in _ENDING_PROCESSES for fault in own):
+            return True
+    return False
 
 
 def _met_by_failed_task(record: Record, outcome: Outcome, before: list[Injected]) -> set[str]:

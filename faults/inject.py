@@ -139,7 +139,9 @@ class Injector:
         words = "retire", fault.victim, f"--address=tcp://{await cluster.gate(CLIENTS[0])}"
         command = await cluster.launcher.start("operator", "slackwater", *words)
         status = await command.exit_status(RETIRE_SECONDS)
-        if status is None or (status and len(self._record.plan.faults) == 1):
+        plan = self._record.plan
+        must_succeed = len(plan.faults) == 1 and plan.work != "actors"  # which keep their worker
+        if status is None or (status and must_succeed):
             self._record.violate("drain", f"retiring {fault.victim} ended with status {status}")
         left = await process.exit_status(3 if status else EXIT_SECONDS)
         if left or (left is None and status == 0):

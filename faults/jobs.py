@@ -57,6 +57,7 @@ class Job:
         self.user = self.name.partition("j")[0]
         self.calls: list[Call] = []
         self.copies = 0  # of the original that it uses
+        self.place = ""  # the worker of its actor
         self._submitted = 0
 
     @contextlib.contextmanager

@@ -24,7 +24,7 @@ TRACE_VARIABLE = "FAULTS_TRACE"  # a file, in which a node's tasks note that the
 def traced(name: str, pace: float, function: Callable[..., T], *arguments: Any) -> T:
     _note(name, "started")
     try:
-        result: T = kernels.at_pace(pace, _call, name, function, *arguments)
+        result: T = kernels.at_pace(pace, noting_effect, name, function, *arguments)
     except BaseException as error:
         _note(name, "raised" if isinstance(error, Exception) else "unwound")
         raise
@@ -32,7 +32,7 @@ def traced(name: str, pace: float, function: Callable[..., T], *arguments: Any) 
     return result
 
 
-def _call(name: str, function: Callable[..., T], *arguments: Any) -> T:
+def noting_effect(name: str, function: Callable[..., T], *arguments: Any) -> T:
     result = function(*arguments)
     if writes.page is not None and writes.page.effects:
         _note(name, "acted")

@@ -143,7 +143,7 @@ class Loader:
             got, reference = kind(job)
         except Exception as error:
             name, text = type(error).__name__, traceback.format_exc()
-            outcome = replace(outcome, copies=copies or job.copies)
+            outcome = replace(outcome, copies=copies or job.copies, place=job.place)
             self._tell(replace(outcome, ended=time.monotonic(), error=name, text=text))
         else:
             outcome = replace(outcome, ended=time.monotonic(), got=got, expected=None)

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from faults import behaviour, jobs, lake, outgrown, outside, saved, tables, together, webs
+from faults import actors, behaviour, jobs, lake, outgrown, outside, saved, tables, together, webs
 from faults.jobs import Kind
 
 HEAVY: list[Kind] = [jobs.nightly, jobs.nightly, jobs.nightly, jobs.storm]
@@ -27,6 +27,7 @@ _OUTSIDE: list[Kind] = [outside.exported, outside.appended, outside.snapshot]
 NEED_FOLDER = (
     *(behaviour.written, behaviour.fired, together.locked, together.serialised),
     *(lake.round_trip, outgrown.one_large_partition, *_OUTSIDE),
+    *(actors.dropped_calls, outside.lingering),
 )
 
 MIXES: dict[str, list[list[Kind]]] = {
@@ -52,6 +53,11 @@ MIXES: dict[str, list[list[Kind]]] = {
         [*_WEBS, jobs.chain, jobs.objects, jobs.collection, saved.persisted],
     ],
     "outside": [[outside.steady, jobs.chain], _OUTSIDE, [*_OUTSIDE, behaviour.written, jobs.fit]],
+    "actors": [
+        [jobs.nightly, behaviour.growing, outside.lingering],
+        [actors.ordered_calls, actors.dropped_calls],
+        [actors.ordered_calls, actors.shared_actor, actors.dropped_calls],
+    ],
     "crowded": [
         [tables.spilling_exchange],
         [behaviour.large_hot_object, behaviour.hot_object, tables.join],

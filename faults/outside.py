@@ -14,6 +14,7 @@ from typing import Any
 import cloudpickle
 from dask.base import annotate
 
+from faults import kernels
 from faults.jobs import SIZES, Answer, Job
 from slackwater import Future, wait
 from slackwater.bench.kernels import Words, noise
@@ -23,6 +24,7 @@ cloudpickle.register_pickle_by_value(sys.modules[__name__])
 
 LINES = 5  # of each file
 LOSS_SECONDS = 1.5  # for which results are held, so that they may be lost
+SPIN_SECONDS = 1.2  # of a core
 STEADY_SECONDS = 5.0  # longer than a lease
 
 
@@ -116,3 +118,20 @@ def snapshot(job: Job) -> Answer:
 def steady(job: Job) -> Answer:
     """A task that outlasts a lease, and so shows whether a scheduler's absence stops it."""
     return str(job.submit(abs, -1, pace=STEADY_SECONDS).result()), lambda: "1"
+
+
+def _add_and_spin(path: Path, index: int) -> None:
+    kernels.noting_effect(f"{path.name}/_add_and_spin-{index + 1}", _append, path, index)
+    until = time.thread_time() + SPIN_SECONDS
+    while time.thread_time() < until:
+        pass
+
+
+def lingering(job: Job) -> Answer:
+    """Unmarked tasks add a row and then compute, for long on a machine that crawls.
+
+    Only a lost run may add its row twice, which the trace shows.
+    """
+    path, indices = Path(job.folder, job.name), range(job.nodes)
+    job.client.gather([job.submit(_add_and_spin, path, index) for index in indices])
+    return str(sorted(set(map(int, path.read_text().split())))), lambda: str(list(indices))

@@ -15,7 +15,7 @@ CLIENTS = ("c0", "c1", "c2")
 FAULT_SECONDS = {
     **dict.fromkeys(("graphs", "oversized", "large"), 6),
     **dict.fromkeys(("tables", "crowded", "lake", "outgrown"), 15),
-    **dict.fromkeys(("together", "outside"), 10),
+    **dict.fromkeys(("together", "outside", "actors"), 10),
     "kept": 6,
     "webs": 8,
     "wide": 30,
@@ -34,6 +34,7 @@ FIRST_OUTSIDE_SEED = 9_000_000  # from here on, jobs clear folders, write files 
 FIRST_SPOT_SEED = 10_000_000  # from here on, machine after machine vanishes during exchanges
 FIRST_LAKE_SEED = 11_000_000  # from here on, jobs use Parquet files and lookup tables
 FIRST_OUTGROWN_SEED = 12_000_000  # from here on, tasks need more memory than any worker has
+FIRST_ACTOR_SEED = 13_000_000  # from here on, jobs call actors, and long tasks have side effects
 OUTGROWN_CAP = 384 * MIB
 SPOT_NODES = 6
 LARGE_CAPS = (1024, 1280, 1536)
@@ -63,6 +64,10 @@ TOGETHER_PROFILES = (
 )
 OUTSIDE_PROFILES = ("no-scheduler", "kills", "remembering", "harmless", "kills", "succession")
 LAKE_PROFILES = ("kills", "remembering", "restart", "takeover", "harmless", "succession")
+ACTOR_PROFILES = (
+    *("calm", "restart", "sick", "drain"),
+    *("takeover", "harmless", "kills", "remembering"),
+)
 DISK_PROFILES = ("literals", "etcd-backup", "full-disks")  # these have standbys too
 KEEPING_PROFILES = ("absence", *DISK_PROFILES)
 # A network namespace a machine, and no proxies.
@@ -223,6 +228,8 @@ def _sicknesses(random: Random, profile: str, nodes: list[NodePlan], work: str) 
 
 
 def _profile(seed: int) -> str:
+    if seed >= FIRST_ACTOR_SEED:
+        return ACTOR_PROFILES[seed % len(ACTOR_PROFILES)]
     if seed >= FIRST_LAKE_SEED:
         return LAKE_PROFILES[seed % len(LAKE_PROFILES)]
     if seed >= FIRST_SPOT_SEED:
@@ -247,6 +254,8 @@ def _work(seed: int, profile: str) -> str:
         return "oversized"
     if profile == "spot":
         return "shuffles"
+    if seed >= FIRST_ACTOR_SEED:
+        return "actors"
     if seed >= FIRST_LAKE_SEED:
         return "outgrown" if seed >= FIRST_OUTGROWN_SEED else "lake"
     if seed >= FIRST_OUTSIDE_SEED:
@@ -319,7 +328,12 @@ def _nodes(random: Random, profile: str, work: str) -> list[NodePlan]:
     for index in range(count):
         cap = random.choice((128, 160, 192, 256))
         slots = random.randint(1, 2) if cap == 256 else 1
-        if work in ("tables", "together", "lake"):  # for pandas and Arrow, or tasks that wait
+        if work in (
+            "tables",
+            "together",
+            "lake",
+            "actors",
+        ):  # for pandas and Arrow, or tasks that wait
             cap += 160 * slots
         cramped = profile == "full" or (profile == "mixed" and index == 0 and random.random() < 0.5)
         host = f"127.0.0.{2 + index % machines}"

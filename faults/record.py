@@ -125,6 +125,7 @@ class Outcome(msgspec.Struct):
     text: str = ""
     calls: list[Call] = []
     copies: int = 0  # that were asked for, of the original that it reads
+    place: str = ""  # the worker of its actor, once that is known
 
     @property
     def cause(self) -> str:

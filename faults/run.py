@@ -262,11 +262,8 @@ async def _await_tidy(cluster: Cluster) -> None:
     kinds = {injected.fault.kind for injected in record.injected}
     if forgot := kinds.intersection(FORGETTING):  # an old folder brings back ended sessions
         deadline += DEFAULTS.client_grace
-    if kinds and record.plan.work in (
-        "together",
-        "crowded",
-    ):  # tasks' clients may have died
-        deadline += DEFAULTS.client_grace
+    if kinds and record.plan.work in ("together", "crowded", "actors"):
+        deadline += DEFAULTS.client_grace  # tasks' clients may have died
     if kinds.intersection((*RESTARTING, *OF_STANDBYS, "kill-client")):
         deadline += SWEEP_SECONDS
     if kinds.intersection(("drop-packets", "part-peers")):

@@ -10,6 +10,7 @@ from functools import partial
 from multiprocessing import Pool
 
 from simulator import (
+    actors,
     chaos,
     restores,
     safety,
@@ -80,6 +81,7 @@ def main(arguments: list[str] | None = None) -> int:
         ("--sick", sick, "exchanges, beside machines that are sick but not dead"),
         ("--zones", zones, "a zone vanishes, with one of two copies"),
         ("--teams", teams, "several environments, and submitted scripts"),
+        ("--actors", actors, "actors' calls, beside other work and retirements"),
     ):
         kind.add_argument(flag, action="store_const", dest="build", const=scenario.build, help=text)
     options = parser.parse_args(arguments)

@@ -65,7 +65,7 @@ class Slot:
         if isinstance(answer, Recount):
             self._report_holding()
             return
-        if isinstance(answer, Allow) and not self._is_waiting:
+        if isinstance(answer, link.Forget) or (isinstance(answer, Allow) and not self._is_waiting):
             return
         if (self.task or isinstance(answer, link.Execute)) and not self._may_run():
             if self.task is not None:
@@ -239,6 +239,7 @@ class Slot:
         result = link.Result(task.size, checksum, seconds, data, tainted, had_effect=is_marked)
         result.left_files = is_marked and task.deed is not None and task.deed.leaves_files
         result.sent = is_marked and task.deed is not None and task.deed.sends
+        result.stays = result.keeps = habits.stays
         result.wrote = addition() * habits.commands
         return result
 

@@ -35,6 +35,7 @@ class Habits(Struct, frozen=True, gc=False):
     crashes: int = 0  # likewise
     sections: int = 1  # that its result is divided into, as a block of an exchange
     banded: bool = False  # as a block, it has bytes in only half of its sections
+    stays: bool = False  # its value lives on in its process, and its result is only a stub
     reads: bool = False  # each step first waits for storage, and may lend its slot meanwhile
 
 

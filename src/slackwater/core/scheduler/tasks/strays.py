@@ -13,6 +13,7 @@ from slackwater.core.scheduler.base.tuning import (
 from slackwater.core.scheduler.tasks.waits import Waits
 from slackwater.core.state.attempts import ON_END, ON_LEAVING, STOPPED, STRAY
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.facts import process_mark
 from slackwater.core.state.records import Attempt, Job, Task, Wait, Worker
 from slackwater.core.state.stored import GIVEN_UP, Shelf
 from slackwater.protocol.base import Cause
@@ -110,6 +111,8 @@ class Strays:
     def superseded(self, task: Task, worker: Worker) -> bool:
         """Whether it may have been started elsewhere since this worker began it."""
         if task.sent_to is None:
+            if self._cluster.begun.get(task.key) == process_mark(worker.process):
+                return False  # it is `once`, so the journal would have any other start
             may_have_rival = self.leases.are_any_inherited and not self.leases.is_listed(worker)
             return may_have_rival or self.was_given_up(worker.name)
         return task.sent_to != worker.process
