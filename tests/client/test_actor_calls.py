@@ -1,15 +1,18 @@
 """A call of an actor runs in order, or its client hears that it did not."""
 
 import asyncio
+import gc
 import os
 import subprocess
 import sys
+import weakref
 
 import cloudpickle
 import pytest
 
 from slackwater import Client, ClusterError, Event, LocalCluster, wait
 from slackwater.client import actor_calls
+from tests.deploy.processes import eventually
 
 cloudpickle.register_pickle_by_value(sys.modules[__name__])
 
@@ -86,6 +89,15 @@ def test_a_dropped_call_that_fails_is_heard_once(client, log, failed, by):
     with pytest.raises(ClusterError, match=r"1 call of the actor .* ZeroDivisionError"):
         log.add(2) if by == "call" else client.close()
     assert log.entries == [1] if by == "call" else client.status == "closed"
+
+
+def test_a_dropped_call_that_has_failed_keeps_no_task(client, log, failed):
+    wait(held := log.add(failed), 120)
+    task = weakref.ref(held._future)
+    del held
+    eventually(lambda: (gc.collect(), task() is None)[1])
+    with pytest.raises(ClusterError, match="1 call of the actor"):
+        log.add(1)
 
 
 SENDS = """

@@ -21,6 +21,7 @@ from slackwater.client.errors import ClusterError, DataLost, KilledWorker, as_ex
 from slackwater.client.futures import Future
 from slackwater.client.replies import Bell, Reply, locked, wait_until
 from slackwater.client.session.outgoing import UNNUMBERED
+from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Detach, Release
 from slackwater.task import worker
 
@@ -34,7 +35,8 @@ class Line:
 
     actor: Hashable
     unfinished: dict[int, Call] = field(default_factory=dict)  # in order, by their tasks' ids
-    dropped: deque[Call] = field(default_factory=deque)  # failed, and their futures are gone
+    # Those that failed, and whose users' futures are gone. Their own would keep their tasks.
+    dropped: deque[tuple[Hashable, Failure | Exception]] = field(default_factory=deque)
     has_failures: bool = False
     is_lost: bool = False  # and the user has heard so, which says enough of the other calls
 
@@ -91,7 +93,8 @@ class ActorCalls:
             wait_until(lambda: not self._unfinished(), [self._changed], most)
             self._raise_unheard()
             if (left := self._unfinished()) and left[0].future.client.cluster is not None:
-                text = f"{_counted(left)} had not finished, and will not if the cluster stops"
+                calls = _counted([each.line for each in left])
+                text = f"{calls} had not finished, and will not if the cluster stops"
                 warnings.warn(f"{text}: wait for the last one's result", stacklevel=3)
         finally:
             self._pid, self._lines = 0, {}
@@ -163,27 +166,28 @@ class ActorCalls:
                     raise TimeoutError("the scheduler did not confirm them in time")
             reply.result()
         except Exception as error:
-            raise ClusterError(f"{_counted(unsent)} may never run: {error}") from error
+            calls_text = _counted([each.line for each in unsent])
+            raise ClusterError(f"{calls_text} may never run: {error}") from error
 
 
 def _note_dropped(call: Call) -> None:
     """The collector may call this, so it takes no lock."""
-    if not call.is_heard:
-        call.line.dropped.append(call)
+    if not call.is_heard and (failure := call.future.lease.hold.failure):
+        call.line.dropped.append((call.future.key, failure))
 
 
 def _raise_unheard(line: Line) -> None:
     """Once, for the failed calls whose futures have been dropped."""
-    calls = [] if line.is_lost else [line.dropped.popleft() for _ in range(len(line.dropped))]
-    dropped = [each for each in calls if each.future.lease.hold.failure]
-    if dropped and (failure := dropped[0].future.lease.hold.failure):
-        cause = as_exception(failure)
+    if line.dropped and not line.is_lost:
+        dropped = [line.dropped.popleft() for _ in range(len(line.dropped))]
+        key, cause = dropped[0][0], as_exception(dropped[0][1])
         raise (DataLost if isinstance(cause, LOSSES) else ClusterError)(
-            f"{_counted(dropped)} failed to run, with no future left to say so. "
-            f"The first was {dropped[0].future.key}: {type(cause).__name__}: {cause}"
+            f"{_counted([line] * len(dropped))} failed to run, with no future left to say so. "
+            f"The first was {key}: {type(cause).__name__}: {cause}"
         ) from cause
 
 
-def _counted(calls: list[Call]) -> str:
-    actors = ", ".join(dict.fromkeys(str(each.line.actor) for each in calls))
+def _counted(calls: list[Line]) -> str:
+    """Takes each call's line."""
+    actors = ", ".join(dict.fromkeys(str(each.actor) for each in calls))
     return f"{len(calls):,} call{'s' * (len(calls) > 1)} of the actor {actors}"
