@@ -1,0 +1,8 @@
+# One disk that refuses a plugin fails the tasks that need it
+
+Status: open
+
+- **Found by:** an independent test of the operator's tools
+- **Showed as:** A worker with a full spill disk joined a cluster that had a plugin. After 30 s its tasks raised `RuntimeError: ... the plugin ... failed: FileNotFoundError`, though another worker was sound, and `status` gave no warning. If that worker is there first, `register_plugin` raises the same `FileNotFoundError`. [Uploads](refused-upload-fails-its-users-jobs.md) no longer do this.
+- **Cause:** `Files.installed` (`core/worker/files.py`) stops waiting for a refused file after `STORING_SECONDS`. So `for_plugins` lets set-up begin, which opens a file that is not there, and counts as the plugin's own failure.
+- **Test:** `tests/cluster/test_plugin_on_a_full_disk.py::test_a_task_leaves_a_worker_whose_disk_refuses_its_plugin`
