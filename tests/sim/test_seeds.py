@@ -81,7 +81,6 @@ def test_the_board_is_cleared_before_a_task_is_ended_for_a_lost_input():
     assert world.work.finishes > 0
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/base-starts-with-no-room.md")
 def test_a_base_process_is_started_only_with_room_for_it():
     chaos.run(world := chaos.build(91137))
     assert world.work.finishes > 0

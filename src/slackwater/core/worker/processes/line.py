@@ -21,7 +21,7 @@ from dataclasses import dataclass, field
 from slackwater.config.limits import MIB
 from slackwater.core.worker.files import EVERYONE, Code, Files
 from slackwater.core.worker.processes.process import Process
-from slackwater.core.worker.processes.tree import Tree
+from slackwater.core.worker.processes.tree import FRESH_FORK, Tree, size_at_start
 from slackwater.core.worker.store import Store
 from slackwater.protocol.base import session_of
 from slackwater.protocol.libraries import LIBRARIES, Import
@@ -63,6 +63,7 @@ class Line:
         self.number = self.epoch = common.steps if parent else 0
         self.template: Process | None = None
         self.base: Process | None = None
+        self.awaits_room = False  # for its base
         self.settled: tuple[str, ...] = ()  # its own plugins that the base has been through
         self.inherited = parent.settled if parent else ()  # and everyone's, when it began
         self.inherited_epoch = parent.epoch if parent else 0
@@ -138,8 +139,16 @@ class Line:
         return bool(self.calls_due or (self._step and self._is_following))
 
     def idle_base(self) -> Process | None:
-        self.base = self.base or self._fork(self.origin)
-        return self.base if self.base.is_idle else None
+        self.awaits_room = self.short > 0
+        if self.base is None and not self.awaits_room:
+            self.base = self._fork(self.origin)
+        return self.base if self.base and self.base.is_idle else None
+
+    @property
+    def short(self) -> int:
+        """Of memory, to start a base and then its template."""
+        size = 0 if self.base else size_at_start(self.origin) + FRESH_FORK
+        return size and max(size - self._common.store.ledger.available, 0)
 
     def holds_up_tasks(self) -> bool:
         """While it is behind."""

@@ -74,6 +74,14 @@ class Pool:
     def idle_for(self, task: Task) -> Process | None:
         """For a task that has a slot. If none can start it now, one may be started for it."""
         self.short = 0
+        found = self._find_for(task)
+        for line in self.setup.lines.values():
+            if line.awaits_room and found is None:
+                self.short = max(self.short, line.short)
+            line.awaits_room = False
+        return found
+
+    def _find_for(self, task: Task) -> Process | None:
         if task.run.gpus and not (task.run.devices or self._choose_gpus(task)):
             return None
         setup, user = self.setup, task.run.user

@@ -86,7 +86,7 @@ class SetUp:
         if not (run.sets_up or (user != EVERYONE and user in self._files.plugins)):
             return everyones
         everyones.share([] if everyones.template else ["cloudpickle"])  # so that there is one
-        if everyones.is_importing or (everyones.catch_up() and everyones.holds_up_tasks()):
+        if (everyones.catch_up() and everyones.holds_up_tasks()) or everyones.is_importing:
             return None
         own = set(self._files.plugins.get(user, ()))
         if any(not own.isdisjoint(each.owes) for each in self._tree.ending):
