@@ -104,7 +104,6 @@ def test_a_task_leaves_a_worker_whose_disk_refuses_an_upload(fleet):
     assert prefer_bad(client, abs, -1).result(120) == 1
 
 
-@bug("failing-disk-fails-tasks-that-need-paging")
 def test_a_task_that_needs_paging_leaves_a_worker_whose_disk_is_failing(fleet):
     client = start(fleet, FAILS)
     (fleet.folder / "site" / "fault").touch()

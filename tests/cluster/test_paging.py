@@ -20,6 +20,7 @@ import pytest
 
 from slackwater import DataLost, TaskMemoryError, wait
 from tests.cluster import chores
+from tests.cluster.fleet import Fleet
 from tests.cluster.paged_work import confine, noise, random_work
 from tests.cluster.rig import MIB, Rig, eventually
 
@@ -261,3 +262,18 @@ def test_a_task_is_paged_beside_its_idle_forks():
 
     with Rig(1, cap=2 * CAP) as rig:
         assert rig.client.submit(work).result(120) == 64_000_006
+
+
+def test_a_task_goes_to_a_worker_that_has_the_disk_to_page_it(tmp_path):
+    def total():
+        eventually((tmp_path / "go").exists)
+        return float(np.ones(300 << 17).sum())
+
+    with Fleet(tmp_path) as fleet:
+        client = fleet.start(1, flags=["--spill-limit=1MiB"])
+        task = client.submit(total)
+        eventually(client.call_stack)
+        fleet.worker("sound", machine=1)
+        client.wait_for_workers(2, timeout=120)
+        (tmp_path / "go").touch()
+        assert task.result(120) == 300 << 17

@@ -2,7 +2,6 @@
 
 import warnings
 
-import numpy as np
 import pytest
 
 from slackwater import ClusterError, Event, get_client
@@ -40,20 +39,3 @@ def test_the_user_hears_of_calls_that_fail_after_their_task_has_ended(tmp_path):
         except ClusterError:
             return
         assert rows or any("actor" in str(each.message) for each in heard)
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bugs/full-disk-fails-what-others-could-page.md")
-def test_a_task_leaves_a_worker_that_has_no_disk_to_page_it(tmp_path):
-    def total():
-        Event("begun").set()
-        Event("go").wait(120)
-        return float(np.ones(300 << 17).sum())
-
-    with Fleet(tmp_path) as fleet:
-        client = fleet.start(1, flags=["--spill-limit=1MiB"])
-        future = client.submit(total)
-        assert Event("begun", client).wait(120)
-        fleet.worker("sound", machine=1)
-        client.wait_for_workers(2, timeout=120)
-        Event("go", client).set()
-        assert future.result(120) == 300 << 17

@@ -5,15 +5,15 @@ import re
 
 import pytest
 
-from slackwater.config.limits import GIB, MIB, PAGE
+from slackwater.config.limits import GIB, MIB, MOST_CAPS, PAGE
 from slackwater.core.scheduler.base.events import WorkerSpoke
 from slackwater.core.worker.effects import End
 from slackwater.core.worker.events import Signal
-from slackwater.core.worker.paging import COARSE, LEAST_WINDOW, MOST_CAPS, THRASHING_SECONDS
+from slackwater.core.worker.paging import COARSE, LEAST_WINDOW, THRASHING_SECONDS
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Options
 from slackwater.protocol.memory import NeedMemory, Paged, Window
-from slackwater.protocol.slots import InputsCopied, NeedDisk, Secede
+from slackwater.protocol.slots import InputsCopied, NeedDisk, Raised, Secede
 from slackwater.protocol.tasks import Done, Erred, Outgrown, Run
 from tests.core.desk import Desk
 from tests.core.test_admission import Busy
@@ -196,6 +196,15 @@ def test_a_failing_disk_sends_a_paged_task_elsewhere(error):
     node.says(0, Paged(error=error))
     (erred,) = node.take(Erred)
     assert erred.failure.cause is Cause.NO_ROOM and node.machine.store.disk.error
+
+
+@pytest.mark.parametrize(("error", "cause"), [("", Cause.MEMORY), ("EIO", Cause.NO_ROOM)])
+def test_so_it_does_one_that_was_refused_a_block_for_that(error, cause):
+    node = Pages()
+    node.run(1)
+    node.machine.store.disk.error = error
+    node.says(0, Raised(Failure(Cause.MEMORY, "MemoryError")))
+    assert [each.failure.cause for each in node.take(Erred)] == [cause]
 
 
 def test_a_paged_task_that_waits_for_others_leaves_them_the_worker():

@@ -37,6 +37,7 @@ MIN_MEMORY_LIMIT = 96 * MIB
 LEAST_TIMED_BYTES = 256 * KIB  # of a copy or a write; timing a smaller one measures latency
 # Of neighbouring tasks that go to one worker. A graph that pairs them copies about one in fifty.
 LONGEST_RUN = 48
+MOST_CAPS = 32  # that one task may page to disk, unless there is a spill limit
 MOST_CRASHES = 2  # after which a task starts again: three runs in all, as in Dask
 HEARTBEAT_SECONDS = 0.5
 HOLD_SECONDS = 0.4  # past its lease, after which a run is killed: just before a second may start

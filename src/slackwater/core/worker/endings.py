@@ -79,9 +79,8 @@ class Endings:
 
     def _fail(self, task: Task, failure: Failure, raised: process.Raised | None = None) -> None:
         if failure.cause is Cause.MEMORY:
-            too_large = self.too_large(f"ran out of memory ({failure.text})")
-            too_large.task = failure.task
-            failure = too_large
+            refusal = self._unpageable(f"ran out of memory ({failure.text})")
+            refusal.task, failure = failure.task, refusal
         self.end(task, failure, raised)
 
     def died(self, event: SlotDied) -> None:
@@ -107,7 +106,7 @@ class Endings:
             task.scratch, task.had_effect = self._ledger.usable, event.had_effect
             self.restart(task, Reason.OUTGREW)
         elif event.was_refused:
-            self.end(task, self.too_large("asked for one huge block of memory"))
+            self.end(task, self._unpageable("asked for one huge block of memory"))
         elif code == -signal.SIGKILL and not event.had_begun:  # as all idle ones may be at once
             self.restart(task, Reason.FORESTALLED)
         else:
@@ -337,6 +336,12 @@ class Endings:
     def too_large(self, what: str) -> Failure:
         cap = self._ledger.cap / MIB
         return Failure(Cause.MEMORY, f"{what}, and does not fit a worker's cap of {cap:g} MiB")
+
+    def _unpageable(self, what: str) -> Failure:
+        """For a block that the gate has refused, as it does all large ones while the disk fails."""
+        if error := self._store.disk.error:
+            return Failure(Cause.NO_ROOM, f"{what}, and could not be paged, as {error}")
+        return self.too_large(what)
 
     def refuse(self, task: Task, size: int = 0) -> None:
         """Fails a task for want of memory. `size` is what it needs, if that is known."""

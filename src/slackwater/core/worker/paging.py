@@ -10,7 +10,7 @@ import errno
 
 from msgspec.structs import replace
 
-from slackwater.config.limits import HUGE_PAGE, MIB, PAGE
+from slackwater.config.limits import HUGE_PAGE, MIB, MOST_CAPS, PAGE
 from slackwater.core.worker.disk import AT_LIMIT, NO_LIMIT, Disk
 from slackwater.core.worker.processes.accounts import Pager
 from slackwater.core.worker.processes.process import Process, pinned_bytes
@@ -20,7 +20,6 @@ from slackwater.core.worker.store import Store
 from slackwater.protocol.memory import Allow, Paged, Window
 
 LEAST_WINDOW = 32 * MIB
-MOST_CAPS = 32
 KEPT_BACK = 16  # one part in so many of usable memory is for transfers and small tasks
 FILL_A_TICK = 10 * MIB  # by one thread, in the millisecond between two of its looks
 COARSE = HUGE_PAGE if HUGE_PAGE == 2 * MIB else PAGE

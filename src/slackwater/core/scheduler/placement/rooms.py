@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from slackwater.config.limits import MIB
+from slackwater.config.limits import MIB, MOST_CAPS
 from slackwater.core.scheduler.placement.constraints import candidates
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Task, Worker
@@ -35,8 +35,31 @@ def move(cluster: Cluster, task: Task, worker: Worker, outgrown: Outgrown) -> No
     cluster.moves[task.key] = cluster.moves.get(task.key, 0) + (1 if better else MOST_MOVES)
     if better:
         cluster.note("move", task, worker, f"it needs {outgrown.size // MIB:,} MiB or more")
-        better[0].missed |= all(each.shunned for each in better)
-        cluster.steered[task.key] = [each.name for each in better]
+        _steer(cluster, task, better)
+
+
+def try_roomier(cluster: Cluster, task: Task, worker: Worker) -> bool:
+    """Steers a task that was too large to workers with more memory, or far more disk to page it."""
+    able = list(filter(_has_room, candidates(cluster, task)))
+    better = [each for each in able if each.memory_limit > worker.memory_limit]
+    if not better and (moves := cluster.moves.get(task.key, 0)) < MOST_MOVES:
+        least = max(2 * worker.health.disk_room, worker.memory_limit)
+        better = [e for e in able if e is not worker and _pageable(e) > least]
+        better = [each for each in better if each.memory_limit == worker.memory_limit]
+        if better:
+            cluster.moves[task.key] = moves + 1
+    if better:
+        _steer(cluster, task, better)
+    return bool(better)
+
+
+def _pageable(worker: Worker) -> int:
+    return min(worker.health.disk_room, MOST_CAPS * worker.memory_limit)
+
+
+def _steer(cluster: Cluster, task: Task, workers: list[Worker]) -> None:
+    workers[0].missed |= all(each.shunned for each in workers)
+    cluster.steered[task.key] = [each.name for each in workers]
 
 
 def note_detours(cluster: Cluster, task: Task, worker: Worker, done: Done) -> None:

@@ -11,7 +11,7 @@ from slackwater.config.limits import MOST_CRASHES
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.manager import Manager
 from slackwater.core.scheduler.placement import Assignment, rooms
-from slackwater.core.scheduler.placement.constraints import candidates, eligible, is_open_to
+from slackwater.core.scheduler.placement.constraints import eligible, is_open_to
 from slackwater.core.scheduler.tasks.capacity import Capacity
 from slackwater.core.scheduler.tasks.draws import Draws
 from slackwater.core.scheduler.tasks.exchanges import with_skew_named
@@ -331,11 +331,7 @@ class Outcomes:
         if failure.cause is Cause.NO_ROOM:
             return self._capacity.may_retry(task, worker)
         if failure.cause is Cause.MEMORY:
-            usable = (w for w in candidates(cluster, task) if w.memory_limit > worker.memory_limit)
-            if larger := [w for w in usable if not (w.retiring or w.health.out_of_room)]:
-                larger[0].missed |= all(each.shunned for each in larger)
-                cluster.steered[task.key] = [each.name for each in larger]
-            return bool(larger)
+            return rooms.try_roomier(cluster, task, worker)
         used = cluster.retries_used.get(task.key, 0)
         if may := task.options is not None and used < task.options.retries:
             self._facts.record(task.result, Fact.RETRIES, used + 1)
