@@ -2,6 +2,8 @@
 
 import mmap
 import os
+import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -15,10 +17,12 @@ def rig():
         yield rig
 
 
-@pytest.mark.parametrize("how", ["pwrite", "pwritev", "mmap", "truncate", "w", "x", "mkdir"])
+@pytest.mark.parametrize("how", ["pwrite", "pwritev", "mmap", "truncate", "w", "x", "new", "mkdir"])
 def test_it_counts_while_its_file_is_open(rig, tmp_path, how):
     def update():
-        name, mode = {"w": ("count", "wb"), "x": ("claim", "xb")}.get(how, ("count", "r+b"))
+        name, mode = {"w": ("count", "wb"), "x": ("claim", "xb"), "new": ("new", "wb")}.get(
+            how, ("count", "r+b")
+        )
         with open(tmp_path / name, mode, 0) as file:
             if how == "pwrite":
                 os.pwrite(file.fileno(), b"1", 0)
@@ -38,11 +42,13 @@ def test_it_counts_while_its_file_is_open(rig, tmp_path, how):
     assert rig.client.submit(update).result(120)
 
 
-def test_reading_and_a_new_open_file_do_not_count(rig, tmp_path):
+def test_reading_and_temporary_files_do_not_count(rig, tmp_path):
     def read():
-        with open(tmp_path / "count", "r+b") as old, open(tmp_path / "new", "wb", 0) as new:
+        with open(tmp_path / "count", "r+b") as old, tempfile.TemporaryFile(dir=tmp_path) as new:
             os.pwrite(new.fileno(), old.read(), 0)
             tmp_path.mkdir(exist_ok=True)
+            with tempfile.TemporaryDirectory(dir=tmp_path) as folder:
+                Path(folder, "part").write_text("0")
             return bool(writes.page.effects or writes.page.is_changing)
 
     (tmp_path / "count").write_bytes(b"0")
