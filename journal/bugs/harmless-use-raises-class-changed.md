@@ -11,7 +11,7 @@ Status: stated limit
     SQLAlchemy's `Table`, a Dask frame, a colour map and SciPy's `ShortTimeFFT`.
 - **Cause:** Python or the library does write to the global, though the script has no assignment.
 - **Fix:** None is exact for those. `COUNTS[word]` leaves the same dict behind as `COUNTS[word] = 0`, which puts a word in a
-  vocabulary, so to pass one would lose the other in silence. So does a cache in a cached property's dict, and a read moves a
+  vocabulary, so to pass one would lose the other in silence. Telling a read from an assignment would not help: in `defaultdict(lambda: len(IDS))`, it is the read that gives a word its id. So does a cache in a cached property's dict, and a read moves a
   `StringIO` on, whether or not the next reader is to go on from there. For a while those two passed, but only because every edit to
   a cached property's object was lost. These no longer raise:
   - A property of an `Enum` that keeps its result in the member. It counts as a cached property: a task process watches it fill
