@@ -174,7 +174,7 @@ class Checkpoints:
 
     def _may_keep(self) -> bool:
         """While machines keep being lost, what is kept already is worth more room."""
-        share = tuning.UNREAD_BLOCKS_ROOM if self.losses() > 1 else tuning.CHECKPOINT_ROOM
+        share = tuning.LINGERING_ROOM if self.losses() > 1 else tuning.CHECKPOINT_ROOM
         return self._cluster.stored < share * self._cluster.capacity
 
     def _in_turn(self) -> Iterator[tuple[Worker, Session, _Cuts]]:

@@ -52,6 +52,12 @@ class Node:
         return self._worker.load
 
     @property
+    def fullness(self) -> float:
+        """The share of its memory and disk together that results take, or have been asked to."""
+        worker = self._worker
+        return (worker.stored + worker.asked_bytes) / max(worker.capacity, 1)
+
+    @property
     def room(self) -> int:
         return self._worker.health.room
 
@@ -240,6 +246,11 @@ class View:
     def losses(self) -> int:
         """How many that rate comes from. A few that came close together say little of an hour."""
         return self._checkpoints.losses()
+
+    @cached_property
+    def heard_capacity(self) -> int:
+        """Without that of silent nodes, whose results may have to be made again on the others."""
+        return sum(each.capacity for each in self._cluster.workers.values() if not each.silent)
 
     @cached_property
     def has_room(self) -> bool:
