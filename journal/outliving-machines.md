@@ -163,6 +163,31 @@ ends with `ClusterFull` after 767 s.
 
 This showed that a simulated night whose job failed was counted as one that had ended. It now raises.
 
+## Room to make blocks again
+
+A trace of each machine's fullness showed what the tries above had missed. For the 4 s that a lost machine is only silent, its room
+counted beside its replacement's. So the cluster looked 65% full when it was 73%, and made second copies just as tasks needed the room.
+Then it dropped them where they had just arrived, on the newest workers, and the oldest stayed over 90%.
+
+| Simulated seconds, on disks of 900 MiB with a loss every 6 s | Seeds | Ended | In |
+|---|---|---|---|
+| As it was | 8 | 0 in 200 | |
+| Every mix of: refused tasks to roomy workers, no lingering, and three pairs of limits | 48 | 0 in 120 | |
+| Those, with copies dropped from the fullest holder | 48 | 4 in 120 | 109 to 120 |
+| Only silent workers' room left out, at 78% or 72% | 8 | 0 in 120 | |
+| That, dropping from the fullest, and 72% | 8 | 8 | 70 to 146 |
+| And blocks moved from the fullest workers to the emptiest | 8 | 8 | 85 to 145 |
+| The same at 78% | 8 | 6 in 200 | 103 to 182 |
+| **No moves, but refused tasks to roomy workers** | 8 | 8 | 67 to 96 |
+
+The moves are the commit "Try moving blocks to the newest workers while machines keep being lost". Letting the first shuffle's blocks go
+as soon as the second's were made looked right, as it frees room to copy those. But one block lost before its copy then cost all 64.
+
+| Other disks and losses, 8 seeds each | Before | After |
+|---|---|---|
+| 1,100 MiB | 78 to 188, and two not in 200 | 49 to 102 |
+| 1,300 MiB | 41 to 48 | 36 to 54 |
+
 ## Disks that slow down late
 
 The guess was that small reads were not timed. They are now, with each range counted as at least 64 KiB. But the failing night's disks
@@ -220,9 +245,9 @@ restart forgets the losses.
 | The cluster's memory and disks are | Second copies |
 |---|---|
 | Under 65% full | Are kept of all needed blocks |
-| 65 to 78% full | Are kept, but not of blocks from which a later shuffle's are being made |
-| Fuller | Are dropped |
+| 65 to 72% full | Are kept, but not of blocks from which a later shuffle's are being made |
+| Fuller | Are dropped, from the fuller holder |
 
 A block that has no room for one goes to [the store](../docs/guides/store.md) instead, if there is one. So do the
 blocks of workers that stop with no other to take them. With
-no store, shuffles in a row need about four times the room of one to outlast constant losses.
+no store, shuffles in a row need about four times the room of one to outlast constant losses at little cost. Silent workers' room is not counted.

@@ -25,10 +25,15 @@ def test_they_end_though_the_disks_cannot_hold_both_shuffles_twice(disk, store):
     assert figures.seconds < 90.0 and figures.redone < 0.6
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/shuffles-with-little-room-never-end.md")
 def test_they_end_with_little_room_and_no_store():
     figures = Night(SPILLING, partial(oldest_every, 6.0), 8, 900 * MIB).run(limit=90.0)
     assert figures.seconds < 90.0
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_that_is_no_luck_of_the_seed(seed):
+    night = Night(SPILLING, partial(oldest_every, 6.0), 8, 900 * MIB)
+    assert night.run(seed=seed, limit=200.0).seconds < 200.0
 
 
 def test_they_fail_for_want_of_room_rather_than_stand_still_for_ever(monkeypatch):

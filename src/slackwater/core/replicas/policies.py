@@ -29,12 +29,10 @@ from slackwater.core.replicas.tuning import (
     GUARDED_AT_ONCE,
     HOT_RESULTS,
     LEAST_RISK,
-    LEVELLED_FROM,
     MOST_NODES,
     READ_BLOCKS_ROOM,
     ROOM_MARGIN,
     SMALL_HELD_BYTES,
-    UNEVEN,
     UNREAD_BLOCKS_ROOM,
 )
 
@@ -126,8 +124,7 @@ class Safeguard(Policy):
         self._doubled: dict[Result, Node] = {}  # for a checkpoint, which may be over
 
     def suggest(self, view: View) -> Iterator[Suggestion]:
-        checkpoint = islice(self._checkpoints(view), 1)
-        return chain(self._spares(view), self._copies(view), checkpoint, self._levelling(view))
+        return chain(self._spares(view), self._copies(view), islice(self._checkpoints(view), 1))
 
     def _spares(self, view: View) -> Iterator[Suggestion]:
         """Second copies go well before disks are full, as each drop takes a read."""
@@ -145,26 +142,10 @@ class Safeguard(Policy):
                 freed += result.size
                 reason = "it is a block, and space is running short"
                 can_wait = view.has_store and not (result.stored or node.disk_full)
+                # Making lost blocks again takes room on every worker, and the oldest have least.
                 fullest = max(result.holders(), key=attrgetter("fullness"))
                 drop = Drop(result, node if node.disk_full else fullest, reason)
                 yield Store(result, reason) if can_wait else drop
-
-    @staticmethod
-    def _levelling(view: View) -> Iterator[Suggestion]:
-        """Where blocks have no room for second copies, each loss is made good by tasks, and every
-        worker needs room to run those. So new workers take blocks from those that are fullest."""
-        mean = view.stored / max(view.capacity, 1)
-        if view.losses < 2 or view.has_store or mean < LEVELLED_FROM:
-            return
-        nodes = sorted((n for n in view.nodes() if not n.silent), key=attrgetter("fullness"))
-        below = [n for n in nodes[:MOST_NODES] if n.fullness < mean - UNEVEN and n.open]
-        targets = deque(n for n in below if not n.disk_full and n.asked < _copies_ahead(n, view))
-        for node in takewhile(lambda n: n.fullness > mean + UNEVEN, nodes[: -MOST_NODES - 1 : -1]):
-            blocks = (e for e in node.results(Relieve.NEWEST) if e.copies == 1 and not e.coming)
-            if targets and (block := next((e for e in blocks if _block_stake(e, view)), None)):
-                reason = f"workers keep being lost, and {node.name} has little room to make blocks"
-                yield Move(block, node, targets[0], reason)
-                targets.rotate(-1)
 
     def _checkpoints(self, view: View) -> Iterator[Suggestion]:
         """Young's rule: one is due when the loss expected since the last has reached its cost."""

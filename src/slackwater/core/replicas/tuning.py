@@ -54,7 +54,6 @@ CHECKPOINT_ROOM = 0.5  # of the cluster's memory and disks; short of where any t
 # them, which cost more to lose. No copy is made within the margin, or it would soon go again.
 READ_BLOCKS_ROOM, UNREAD_BLOCKS_ROOM, ROOM_MARGIN = 0.65, 0.72, 0.04
 LINGERING_ROOM = 0.78  # for what is kept already, while machines keep being lost
-LEVELLED_FROM, UNEVEN = 0.6, 0.06  # of the cluster's room; and of a worker's, from the mean
 STEPS_BETWEEN_EXCHANGES = 16  # that are followed, to find whether any are made from them
 SAMPLED_WORKERS = 8  # in one cycle, until one has something to lose
 TIMES_ESTIMATE = 3  # that a checkpoint may turn out to copy, as one worker stood for all

@@ -135,9 +135,16 @@ class Capacity:
         refusers.add(worker.name)
         others = (w for w in candidates(self._cluster, task) if w.name not in refusers)
         able = (w for w in others if w.worth_waiting_for and w.memory_limit >= worker.memory_limit)
-        if untried := [w.name for w in islice(able, max(MOST_REFUSERS - len(refusers), 0))]:
-            self._cluster.steered[task.key] = untried
+        if untried := list(islice(able, max(MOST_REFUSERS - len(refusers), 0))):
+            roomy = list(filter(self._is_roomy, untried))  # or it would tour the idle, full ones
+            self._cluster.steered[task.key] = [each.name for each in roomy or untried]
         return bool(untried) or not is_overdue
+
+    def _is_roomy(self, worker: Worker) -> bool:
+        """Less full than the cluster."""
+        cluster = self._cluster
+        is_emptier = worker.stored * cluster.capacity < cluster.stored * worker.capacity
+        return is_emptier and not worker.silent
 
     def tick(self) -> None:
         if self._held_back and self._cluster.now >= self._next_look:
