@@ -97,7 +97,7 @@ A backup has the token of its day, so only something outside it can show that to
 | Exit if nothing vouches for a token that the scheduler made | Built first. It stopped a `LocalCluster` from opening a backup. Such a scheduler now makes a new token |
 | Open once a worker has joined with that token | The holder of a leaked token can start such a worker |
 | A note in the home folder | Homes are shared with workers' machines, whose tasks would read it |
-| **A note beside the published tokens, in `/tmp/slackwater-UID`** | Chosen. Only the scheduler's account on its machine reads it, as for the state folder, and confined code can't. It needs no worker, and no file `restored`. A reboot may clear it, and a standby's machine has none |
+| **A note beside the published tokens, in `/tmp/slackwater-UID`** | Chosen. Only the scheduler's account on its machine reads it, as for the state folder, and confined code can't. It needs no worker, and no file `restored`. It is for one folder's path, so that [a copy's](bugs/copys-token-replaces-the-originals.md) is another. A reboot may clear it, and a standby's machine has none |
 | **Try the token on the backup's workers, before listening** | Chosen, for those cases. Nothing secret moves, and a stranger can't choose the addresses. One refusal counts for as much as one acceptance, since a worker that was cut off still has the former token |
 
 A dead worker's port may now be another cluster's. That reads as a refusal, and if they are half of

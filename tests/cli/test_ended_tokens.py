@@ -38,7 +38,7 @@ def test_a_token_that_was_ended_after_the_backup_stays_ended(fleet):
 
     # As on another machine, where only the workers can tell.
     (keys := Keys()).apply(stored_keys(fleet.folder, backup))
-    ended_tokens._path(keys).unlink()
+    ended_tokens._path(keys, str(fleet.state)).unlink()
     assert restore().wait(120)
     assert "refused by 1 of its workers" in fleet.log("scheduler")
     fleet.environment["SLACKWATER_TOKEN"] = new
@@ -82,7 +82,7 @@ def start(keys, token, *workers_tokens, is_restored=True):
                 worker = await listen("127.0.0.1", 0, each, hang_up, max_connections=4)
                 stack.callback(worker.close)
                 addresses.append(f"127.0.0.1:{worker.port}")
-            await ended_tokens.give_token(keys, token, is_restored, addresses)
+            await ended_tokens.give_token(keys, token, "state", is_restored, addresses)
 
     with patch.object(ended_tokens, "ASKING_SECONDS", 60):
         asyncio.run(main())
@@ -108,7 +108,7 @@ def test_a_worker_that_missed_the_change_does_not_vouch_for_the_former_token(key
 def test_this_machine_remembers_every_token_that_has_ended(keys, given, is_restored):
     for ended, present in ("old", "between"), ("between", "new"):
         (later := Keys()).apply(replace(keys.stored, tokens=[present], ended=[digest_of(ended)]))
-        ended_tokens.note_ended(later)
+        ended_tokens.note_ended(later, "state")
     assert start(keys, given, is_restored=is_restored) == ["new"]
     (another := Keys()).apply(StoredKeys("another cluster's key"))
     assert start(another, given, is_restored=False) == [given]

@@ -1,11 +1,8 @@
 """A backup that is restored beside its original, as for a drill."""
 
-import pytest
-
 from tests.cluster.fleet import Fleet
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/copys-token-replaces-the-originals.md")
 def test_a_change_of_a_copys_token_leaves_the_originals_alone(fleet, tmp_path):
     fleet.start(1).close()
     (drill := tmp_path / "drill").mkdir()

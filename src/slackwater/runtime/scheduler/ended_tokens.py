@@ -35,33 +35,38 @@ class _Note(Struct):
     ended: set[str] = set()  # digests
 
 
-def _path(keys: Keys) -> Path:
-    """Clusters may share a token, but not this key."""
-    return token_folder() / f"{derived(keys.stored.users_key, b'ended tokens')[:32]}.ended"
+def _path(keys: Keys, state_dir: str) -> Path:
+    """Clusters may share a token, but only copies share this key. Those have other folders."""
+    folder = bytes(Path(state_dir).expanduser().resolve())
+    return token_folder() / f"{derived(keys.stored.users_key, b'ended in ' + folder)[:32]}.ended"
 
 
-def _read(keys: Keys) -> _Note:
-    return json.decode(read_secret(_path(keys)) or "{}", type=_Note)
+def _read(path: Path) -> _Note:
+    return json.decode(read_secret(path) or "{}", type=_Note)
 
 
-def note_ended(keys: Keys) -> None:
+def note_ended(keys: Keys, state_dir: str) -> None:
     """After a change of the token."""
     if keys.stored.ended:
-        note = _Note(keys.tokens[0], {*_read(keys).ended, *keys.stored.ended})
+        path = _path(keys, state_dir)
+        note = _Note(keys.tokens[0], {*_read(path).ended, *keys.stored.ended})
         try:
-            write_secret(_path(keys), json.encode(note).decode())
+            write_secret(path, json.encode(note).decode())
         except OSError as error:
             log.warning("can't note that the former token has ended, for a restore: %s", error)
 
 
-async def give_token(keys: Keys, token: str, is_restored: bool, workers: Collection[str]) -> None:
+async def give_token(
+    keys: Keys, token: str, state_dir: str, is_restored: bool, workers: Collection[str]
+) -> None:
     """Gives them that token, or its successor. A backup's must be shown to be current.
 
     `workers` has the addresses of those that the folder knows.
     """
     is_chosen = bool(given_token())
     keys.give(token, is_chosen)
-    note, is_inherited = _read(keys), digest_of(keys.tokens[0]) in keys.digests()
+    note = _read(_path(keys, state_dir))
+    is_inherited = digest_of(keys.tokens[0]) in keys.digests()
     if has_ended := digest_of(keys.tokens[0]) in note.ended:
         log.warning("this scheduler's token has been changed, so it takes the present one")
         keys.give(note.present)

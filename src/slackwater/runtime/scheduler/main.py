@@ -136,7 +136,8 @@ class Scheduler:
         keys, marker = self._keys, Path(settings.state_dir, RESTORED_FILE)
         known = self._machine.engine.failures.absences.stored.values()
         is_restored = marker.exists()
-        await give_token(keys, self._token, is_restored, [each.address for each in known])
+        addresses = [each.address for each in known]
+        await give_token(keys, self._token, settings.state_dir, is_restored, addresses)
         async with contextlib.AsyncExitStack() as stack:
             try:
                 pages = await serve_dashboard(
@@ -188,7 +189,7 @@ class Scheduler:
                 publish(listener.port, keys.tokens[0])
 
             def tokens_changed() -> None:
-                note_ended(keys)
+                note_ended(keys, settings.state_dir)
                 use_tokens()
 
             use_tokens()
