@@ -199,7 +199,7 @@ class Worker(Peer):
             if (slot := self.slots.get(each.index)) and slot.is_seen_to_have_acted:
                 self.report(events.Acted(each.index))
             if slot and slot.task and slot.task.habits.commands:
-                self.report(events.Commanded(each.index))
+                self.report(events.Acted(each.index, is_sure=False))
         if now - began >= WINDOW_SECONDS:
             self.report(events.Hindered(now - began, stood, {}))
             began, stood = now, 0.0

@@ -2,6 +2,7 @@
 
 import builtins
 import os
+import socket
 
 import dask
 import pytest
@@ -62,3 +63,22 @@ def test_children_fit_beside_parents_that_have_logged(tmp_path):
 
     with Rig(1, slots=2) as rig:
         assert rig.client.gather(rig.client.map(parent, "ab", "ba")) == [120 * MIB] * 2
+
+
+@pytest.mark.filterwarnings("ignore:a task was stopped")
+def test_a_command_on_a_plain_socket_is_not_repeated_for_memory():
+    def fill_a_cache():
+        builtins.cache = b"x" * (50 * MIB)
+
+    def command_and_grow(address):
+        with socket.create_connection(address) as link:
+            link.sendall(b"INCR")
+        return len(b"x" * (170 * MIB))
+
+    with Rig(1, slots=1) as rig, socket.create_server(("127.0.0.1", 0)) as server:
+        rig.client.submit(fill_a_cache).result(120)
+        assert rig.client.submit(command_and_grow, server.getsockname()).result(120) == 170 * MIB
+        server.setblocking(False)
+        server.accept()[0].close()
+        with pytest.raises(BlockingIOError):
+            server.accept()

@@ -8,7 +8,7 @@ from __future__ import annotations
 from dataclasses import dataclass
 
 from slackwater.core.worker.endings import may_run_again
-from slackwater.core.worker.events import Commanded, Ended, Hindered
+from slackwater.core.worker.events import Ended, Hindered
 from slackwater.core.worker.processes.process import Process
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.slots import Slots
@@ -44,7 +44,6 @@ class Crawling:
         self._tasks = tasks
         self._spells: dict[Task, _Spell] = {}
         self._crawls = False  # by the latest measurement
-        self._commanders: set[Task] = set()  # that are running
         self._orders: list[Leave] = []
         self._leaving: dict[int, tuple[Task, str]] = {}  # and why, by the process that is ending
 
@@ -69,11 +68,6 @@ class Crawling:
         self._store.outbox.append(Report(keys, total if had_crawled else 0.0, times))
         self._give_back(leaving, "its machine crawls")
 
-    def commanded(self, news: Commanded) -> None:
-        """It is said on every tick, before anything is decided."""
-        if (task := self._slots.at(news.slot).task) and not task.run.may_start_again:
-            self._commanders.add(task)
-
     def may_leave(self, answer: MayLeave) -> None:
         for task, spell in self._spells.items():
             spell.may_leave = task.run.key in answer.keys
@@ -88,7 +82,6 @@ class Crawling:
             self._tasks.board.clear()
             named = (e for e in self._slots.all if e.task and e.task.run.number in order.runs)
             self._give_back(list(named), order.reason)
-        self._commanders.clear()
 
     def ended(self, news: Ended) -> None:
         task, reason = self._leaving.pop(news.slot, (None, ""))
@@ -116,7 +109,7 @@ class Crawling:
 
     def _give_back(self, slots: list[Process], reason: str) -> None:
         for slot in slots:
-            if (task := slot.task) and task not in self._commanders and _is_harmless(slot, task):
+            if (task := slot.task) and _is_harmless(slot, task):
                 self._leaving[slot.index] = task, reason
                 self._slots.end(slot)
 

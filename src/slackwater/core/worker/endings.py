@@ -299,7 +299,7 @@ class Endings:
         """An effect that came between the choice of a victim and its end bars the restart too."""
         slot = self._slots.at(event.slot)
         task = slot.ousted if slot.is_ending else slot.task
-        if task is not None and not task.is_known_to_act:
+        if task is not None and event.is_sure and not task.is_known_to_act:
             task.is_known_to_act = True
             self._outbox.append(link.Acted(task.run.key))
         if task is not None and self._assigned.get(task.run.key) is task:

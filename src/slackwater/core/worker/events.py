@@ -171,6 +171,7 @@ class Acted(Struct, gc=False):
     """The page of a process, which may just have been killed, shows that its task had an effect."""
 
     slot: int
+    is_sure: bool = True  # or else it has used a connection that no hook reads, which marks no task
 
 
 class SlotDied(Struct, gc=False):
@@ -194,12 +195,6 @@ class Hindered(Struct, gc=False):
     starved: dict[int, float]  # by key
 
 
-class Commanded(Struct, gc=False):
-    """A process's task has sent something that no hook reads, so it may have changed a server."""
-
-    slot: int
-
-
 class StuckOnDisk(Struct, gc=False):
     """A task process's own read or write of the spill file has hung."""
 
@@ -210,7 +205,7 @@ class Ended(Struct, gc=False):
     """Answers an End."""
 
     slot: int
-    may_have_acted: bool = False  # as in Acted or Commanded, by all that its last task ever did
+    may_have_acted: bool = False  # as in Acted, by all that its last task ever did
 
 
 NodeEvent = Found | Connected | Signal | Rates | Measured | Unfreed
@@ -224,7 +219,6 @@ Event = (
     | SlotSaid
     | SlotDied
     | Acted
-    | Commanded
     | Hindered
     | StuckOnDisk
     | Ended

@@ -120,7 +120,6 @@ class WorkerMachine:
             ChildActed: tasks.endings.child_acted,
             Leave: crawling.must_leave,
             MayLeave: crawling.may_leave,
-            events.Commanded: crawling.commanded,
             events.Hindered: crawling.hindered,
             Jury: leasing.appointed,
             Fence: lambda fence: store.outbox.append(leasing.fence(fence)),

@@ -29,6 +29,7 @@ from slackwater.protocol.memory import (
 from slackwater.runtime.measures import process_tree
 from slackwater.runtime.worker.crowds import Crowd
 from slackwater.runtime.worker.guard import the_guard
+from slackwater.runtime.worker.hindrances import may_have_commanded
 from slackwater.system.build import NATIVE, library
 from slackwater.system.folders import memory_devices
 from slackwater.system.gate_page import MOST_DEVICES, Page, SizedFile
@@ -205,6 +206,12 @@ class Gate:
         return bool(has_acted) and self._page.stage != Stage.LOADING
 
     @property
+    def may_have_acted(self) -> bool:
+        """What every optional restart goes by. It also counts connections that no hook reads."""
+        is_loading = self._page.stage == Stage.LOADING
+        return self.had_effect or (not is_loading and may_have_commanded(self._page))
+
+    @property
     def has_taken_task(self) -> bool:
         return bool(self._page.task) or self._page.stage != Stage.LOADING
 
@@ -226,7 +233,7 @@ class Gate:
         if any(each.paging_out for each in members):  # so it will soon want less
             wanted = least = min(wanted, page.limit)
         need = NeedMemory(
-            wanted, least, Stage(page.stage), page.free_heap, exposed, self.had_effect
+            wanted, least, Stage(page.stage), page.free_heap, exposed, self.may_have_acted
         )
         need.unpageable = shared + page.foreign
         if need.wanted <= page.limit:
@@ -245,7 +252,7 @@ class Gate:
         # A process writes its figure and then reads the limit, so one of us sees the other's.
         if (taken := min(self._total(page.denied), old)) > page.limit:
             self.allow(taken, page.denied)
-        return Holding(page.limit, page.peak, min(page.free_heap, page.limit), self.had_effect)
+        return Holding(page.limit, page.peak, min(page.free_heap, page.limit), self.may_have_acted)
 
     def trim(self, keep: int | None, then: Callable[[], None]) -> None:
         """Has the root give back free heap, at least until the tree holds no more than `keep`."""

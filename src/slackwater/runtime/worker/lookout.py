@@ -10,7 +10,7 @@ from slackwater.core.worker.machine import WorkerMachine
 from slackwater.core.worker.processes.process import Process
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.rereading import UNREADABLE_SECONDS
-from slackwater.runtime.worker.hindrances import Hindrances, may_have_commanded
+from slackwater.runtime.worker.hindrances import Hindrances
 from slackwater.runtime.worker.processes import TaskProcess
 from slackwater.runtime.worker.sightings import Running, Sightings
 from slackwater.runtime.worker.ties import Ties
@@ -35,9 +35,6 @@ class Lookout:
         paged = {key: pager.latest.on_disk for key, pager in pagers if pager}
         self.sightings.look(running := self.running(), paged)
         hindered = self._hindrances.measure(running)
-        for slot, _, process in self._at_work():
-            if may_have_commanded(process.gate.shared):
-                self._machine.handle(events.Commanded(slot.index), time.monotonic())
         if hindered:
             self.report_effects()
             self._machine.handle(hindered, time.monotonic())
@@ -61,8 +58,9 @@ class Lookout:
             self.report_effect(process)
 
     def report_effect(self, process: TaskProcess) -> None:
-        if process.gate.had_effect:
-            self._machine.handle(events.Acted(process.index), time.monotonic())
+        if process.gate.may_have_acted:
+            acted = events.Acted(process.index, is_sure=process.gate.had_effect)
+            self._machine.handle(acted, time.monotonic())
 
     def find_stuck(self, seconds: float, behind_punches: Container[int]) -> list[int]:
         """The processes that have long been in one call to the disk. Time is counted in ticks."""

@@ -53,7 +53,6 @@ from slackwater.runtime.serving import Errands
 from slackwater.runtime.worker.arena import Arena
 from slackwater.runtime.worker.board import SharedBoard
 from slackwater.runtime.worker.gate import Gate
-from slackwater.runtime.worker.hindrances import may_have_commanded
 from slackwater.runtime.worker.lookout import Lookout
 from slackwater.runtime.worker.meter import Meter
 from slackwater.runtime.worker.pacing import Pacing
@@ -328,7 +327,7 @@ class SlotDriver:
         self.recorder.note(logging.WARNING, f"a task process ended with code {code}")
         gate = self._processes[index].gate
         died = events.SlotDied(index, code, gate.was_refused, gate.outgrew, gate.was_overheld)
-        died.overreached, died.had_effect = gate.overreached, gate.had_effect
+        died.overreached, died.had_effect = gate.overreached, gate.may_have_acted
         died.had_begun = gate.has_taken_task
         self._machine.collect(time.monotonic())
         self._report(died)
@@ -377,8 +376,7 @@ class SlotDriver:
             self._discard(stand_ins)
             _note_lost_teardowns(slot)
             if not self._closed:
-                may_have_acted = gate.had_effect or may_have_commanded(gate.shared)
-                self._report(events.Ended(index, may_have_acted))
+                self._report(events.Ended(index, gate.may_have_acted))
                 self._step()
 
         if not (process := self._processes.get(index)):
