@@ -150,8 +150,7 @@ class Stranded:
             case workers.Awaited():
                 for host in set(map(_host, message.senders + message.relayed)):
                     self._judge_sender(host, said.at)
-                for host in set(map(_host, message.relayed)):
-                    self._judge_relayed(host, said.at)
+                    self._judge_cut(host, said.at)
 
     def share_a_machine(self, holders: list[Link]) -> bool:
         return len({self._hosts.get(each.peer, each.peer) for each in holders}) == 1
@@ -280,7 +279,7 @@ class Stranded:
         usual = median_high([median(each) for each in rates.values()] or [0.0])
         return SICK_LINK * min(rates[host], default=math.inf) <= usual
 
-    def _judge_relayed(self, host: str, now: float) -> None:
+    def _judge_cut(self, host: str, now: float) -> None:
         """A cut has no rate, so this goes by what the machine says that it has lately sent."""
         there = (each for link, each in self._sending.items() if self._hosts[link.peer] == host)
         recent = ([size for at, size in each if at > now - STRANDED_SECONDS] for each in there)

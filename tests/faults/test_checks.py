@@ -790,12 +790,13 @@ def test_nothing_is_run_again_for_the_bytes_of_a_machine_that_is_not_suspended(k
     assert story.broken() == ["needless-run"]
 
 
+@pytest.mark.parametrize("how", ["senders", "relayed"])
 @pytest.mark.parametrize(("rate", "expected"), [(3, []), (30, ["needless-run"])])
-def test_a_cut_machine_s_results_are_run_again_only_if_they_would_take_long(rate, expected):
+def test_a_cut_machine_s_results_are_run_again_only_if_they_would_take_long(rate, expected, how):
     story = Sick("cut-peers")
     for _ in range(45):
         story.say(story.a, workers.Health(sent=int(story.now * rate * MIB)))
-    story.say(story.b, workers.Awaited([], [], ["host-a:1"]))
+    story.say(story.b, workers.Awaited(**{"senders": [], "answered": [], how: ["host-a:1"]}))
     story.remakes(0)
     assert story.broken() == expected
 
