@@ -11,6 +11,7 @@ from simulator.workloads import persist
 from slackwater.config.limits import MIB
 from slackwater.core.scheduler.tasks.rescue import calls_off
 from slackwater.core.scheduler.workers import verdicts
+from slackwater.core.state.slowness import Slowness
 from slackwater.core.state.speeds import MOST_LAPSE_SECONDS
 from slackwater.protocol.clients import Options
 from slackwater.protocol.workers import Unanswered
@@ -131,6 +132,23 @@ def test_a_copy_that_has_reached_a_sound_worker_calls_off_a_second_run():
 
     stage.play(program)
     assert answers == [(2, True)]
+
+
+@pytest.mark.parametrize("is_suspended", [False, True])
+def test_so_does_one_in_the_memory_of_a_slow_machine_unless_that_is_suspended(is_suspended):
+    def program(client):
+        part = client.task("part", size=8 * MIB, options=on("w0"))
+        yield from persist(client, [part])
+        cluster, holder = stage.cluster, stage.cluster.workers["w0"]
+        cluster.steered[part.key] = []
+        holder.slow, holder.shunned = Slowness(1.0, 20.0, 20.0), is_suspended
+        answers.append(calls_off(cluster, cluster.tasks[part.key]))
+        holder.slow, holder.shunned = None, False
+        cluster.steered.pop(part.key, None)
+
+    stage, answers = machines(), []
+    stage.play(program)
+    assert answers == [not is_suspended]
 
 
 def test_a_task_that_can_run_only_there_does_not_wait_for_a_suspension_to_end():

@@ -188,9 +188,11 @@ def calls_off(cluster: Cluster, task: Task) -> bool:
 def _can_send(cluster: Cluster, holder: Worker, result: Result) -> bool:
     if not holder.alive or holder.unreachable or holder.silent:
         return False
-    if slow := holder.slow:
-        return slow.disk > slow.link == 1 and result.key not in holder.on_disk
-    return not (holder.shunned or _is_on_sick_disk(cluster, result, holder))
+    if holder.has_on_slow_disk(result) or _is_on_sick_disk(cluster, result, holder):
+        return False
+    return not holder.shunned or (
+        holder.slow is not None and holder.slow.disk > holder.slow.link == 1
+    )
 
 
 def drop_stranded(arbiter: Arbiter, result: Result) -> None:
