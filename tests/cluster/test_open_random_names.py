@@ -2,13 +2,10 @@
 
 import uuid
 
-import pytest
-
 from slackwater.system import writes
 from tests.cluster.rig import Rig
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/memory-restart-repeats-a-random-name.md")
 def test_its_rows_count_while_it_is_open(tmp_path):
     def write():
         with open(tmp_path / f"{uuid.uuid4()}.csv", "w") as file:

@@ -17,6 +17,7 @@ from slackwater.dask_compat import (
     mapped_files,
     marks,
     names,
+    optimised_frames,
     partitions,
     relative_paths,
     seeds,
@@ -57,6 +58,7 @@ def install() -> None:
     after_import("dask.bag.core", bags.install)
     after_import("dask.bag.core", partitions.install)
     after_import("dask.dataframe.dask_expr", frames.install)
+    after_import("dask.dataframe.dask_expr", optimised_frames.install)
     after_import("dask.dataframe.dask_expr._expr", names.install_for_frames)
     after_import("dask.dataframe.dask_expr", delayed_frames.install)
     after_import("dask.dataframe.dask_expr", seeds.install_for_frames)
