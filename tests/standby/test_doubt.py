@@ -14,6 +14,7 @@ from slackwater.core.state.stored import Head
 from slackwater.runtime.scheduler.failover.candidacy import opening
 from slackwater.runtime.scheduler.failover.etcd import Etcd
 from slackwater.runtime.scheduler.failover.standby import Standby
+from slackwater.runtime.scheduler.failover.standing import standing_of
 from slackwater.runtime.scheduler.state.journal import Journal
 from tests.cluster.fleet import TOKEN
 from tests.deploy.operating import Schedulers, joins, run
@@ -30,10 +31,13 @@ def test_a_standby_that_was_paused_while_etcd_was_restored_calls_the_roll(fleet)
         shutil.copytree(etcd, backup)
         fleet.thaw("etcd")
         Variable("v", client).set("new")
+        fleet.kill("a")
+    with contextlib.closing(Journal(fleet.folder / "a")) as journal:
+        assert not standing_of(journal).rivals
     with contextlib.closing(Etcd(schedulers.etcd, "default")) as record:
         enrolled = {int(each.rpartition(":")[2]) for each in record.record_of("default")[1]}
     assert enrolled == set(schedulers.ports.values())
-    fleet.kill("a"), fleet.kill("etcd")
+    fleet.kill("etcd")
     shutil.rmtree(etcd), backup.rename(etcd)
     run(fleet, "etcd", *fleet.processes["etcd"].args)
     fleet.thaw("b")

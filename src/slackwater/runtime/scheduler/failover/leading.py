@@ -242,7 +242,10 @@ class Leading:
                 self._revision = revision
                 self._heirs.marked(head.position)
                 self._note_heirs()
-                self._journal.write(self._term.marked(), partial(self._noted, head.position))
+                # While one that has left may have this write, a restart would wait for it, or doubt
+                # it. So it is confirmed with the next, which `wants_write` asks for.
+                is_final = not self._heirs.has_left_with(head.position)
+                self._journal.write(self._term.marked(), partial(self._noted, head, is_final))
                 for shipping in self._standbys.values():
                     shipping.send(Marked(head.position))
 
@@ -282,9 +285,10 @@ class Leading:
                 log.warning("etcd had ended this scheduler's lease, and has given it another")
             return bool(won)
 
-    def _noted(self, number: int) -> None:
-        self._term.noted(number)
-        self._confirm()
+    def _noted(self, head: Head, is_final: bool) -> None:
+        if is_final:
+            self._term.noted(head.position)
+            self._confirm()
 
     def _confirm(self) -> None:
         if (number := self._term.confirmed(time.monotonic())) > self._confirmed:
