@@ -10,4 +10,5 @@ Status: fixed
 - **Fix:** The gate does not list the read of a file that the task has emptied or put in place, nor
   an opening for update that is never used. That call of `uname` is exempt. The opposite mistake was
   there too: a file that was read, and then replaced by a rename, now counts as added to.
+- **Since:** What a task reads no longer matters. A script starts over only if it [clears every file that its tasks change](../resuming-scripts.md), even one that they replace whole.
 - **Test:** `tests/recall/test_replaced_files.py`

@@ -8,7 +8,7 @@ import sys
 import pytest
 
 from .test_old_answers import desk, idle  # noqa: F401
-from .test_restarts import STARTS_OVER, night, shared_fleet  # noqa: F401
+from .test_restarts import STARTS_OVER, UNCLEARED, night, shared_fleet  # noqa: F401
 
 
 def test_a_task_imports_the_module_that_the_task_before_it_copied_in(desk):  # noqa: F811
@@ -57,15 +57,24 @@ lose()
 
 
 @pytest.mark.parametrize("how", REPLACING)
-def test_a_task_that_replaces_a_file_and_reads_it_back_adds_nothing(night, tmp_path, how):  # noqa: F811
+@pytest.mark.parametrize("clears", [False, True])
+def test_a_task_that_replaces_a_file_is_repeated_only_if_that_is_cleared(
+    night,  # noqa: F811
+    tmp_path,
+    how,
+    clears,
+):
     if how == "hdf5":
         pytest.importorskip("h5py")
-    (tmp_path / "out").write_text("last night")
-    night(WRITES.format(REPLACING[how]), says=STARTS_OVER)
+    for name in "out", "first":
+        (tmp_path / name).write_text("last night")
+    source = "(FOLDER / 'out').write_text('')" * clears + WRITES.format(REPLACING[how])
+    night(source, status=0 if clears else 125, says=STARTS_OVER if clears else UNCLEARED)
+    assert (tmp_path / "out").read_bytes().startswith(b"\x89HDF" if how == "hdf5" else b"rows")
 
 
 @pytest.mark.parametrize("how", UPDATING)
 def test_one_that_has_read_it_first_is_not_repeated(night, tmp_path, how):  # noqa: F811
     (tmp_path / "out").write_text("head ")
-    night(WRITES.format(UPDATING[how]), status=125, says="was not seen to clear")
+    night(WRITES.format(UPDATING[how]), status=125, says=UNCLEARED)
     assert (tmp_path / "out").read_text() == "head row"
