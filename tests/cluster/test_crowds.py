@@ -2,6 +2,7 @@
 
 import ctypes
 import mmap
+import signal
 import socket
 import struct
 import subprocess
@@ -33,14 +34,26 @@ def in_threads(count, function):
         return list(pool.map(lambda at: (ready.wait(), function(at))[1], range(count)))
 
 
-def test_many_that_fill_at_once_keep_to_the_cap(rig):
-    def burst():
-        reserve, each = mmap.mmap(-1, 16 * CAP, mmap.MAP_PRIVATE), 2 * CAP // 200
-        start = ctypes.addressof(ctypes.c_char.from_buffer(reserve))
-        return len(in_threads(200, lambda at: ctypes.memset(start + at * each, 1, each)))
+def burst(blocked=()):
+    reserve, each = mmap.mmap(-1, 16 * CAP, mmap.MAP_PRIVATE), 2 * CAP // 200
+    start = ctypes.addressof(ctypes.c_char.from_buffer(reserve))
 
+    def fill(at):
+        signal.pthread_sigmask(signal.SIG_BLOCK, blocked)
+        ctypes.memset(start + at * each, 1, each)
+
+    return len(in_threads(200, fill))
+
+
+def test_many_that_fill_at_once_keep_to_the_cap(rig):
     assert rig.on("0", burst).result(120) == 200
     rig.check_cap()
+
+
+@pytest.mark.xfail(reason="journal/bugs/paged-threads-pass-the-cap.md")
+def test_so_do_counted_ones_that_block_their_signals_while_they_are_paged():
+    with Rig(1) as counted:
+        assert counted.on("0", burst, signal.valid_signals()).result(60) == 200
 
 
 def test_their_waits_are_neither_cut_short_nor_endless(rig):

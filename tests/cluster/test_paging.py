@@ -12,13 +12,16 @@ import struct
 import subprocess
 import sys
 import threading
+import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
+from glob import glob
 
 import numpy as np
 import pytest
 
-from slackwater import DataLost, TaskMemoryError, wait
+from slackwater import TaskMemoryError, wait
+from slackwater.bench.audit import process_tree
 from tests.cluster import chores
 from tests.cluster.fleet import Fleet
 from tests.cluster.paged_work import confine, noise, random_work
@@ -236,22 +239,34 @@ def test_the_files_that_forks_leave_count_for_the_spill_limit():
         small.client.submit(rounds).result(120)
 
 
-@pytest.mark.xfail(strict=True, reason="damaged-page-file-goes-unnoticed")
-def test_a_damaged_page_file_is_noticed(rig):
+@pytest.mark.parametrize("then", ["reads", "changes", "forks"])
+def test_a_damaged_page_file_is_noticed(rig, tmp_path, then):
     def work():
-        kept = b"k" * 2 * CAP
-        links = {int(each.name): os.path.realpath(each) for each in os.scandir("/proc/self/fd")}
-        (file,) = (number for number, path in links.items() if "slackwater-pages-" in path)
-        block, at = mmap.mmap(-1, 4096), 0
-        while block[:] != b"k" * 4096:
-            at = os.lseek(file, at + 4096, os.SEEK_DATA)
-            os.preadv(file, [block], at)
-        block[:1] = b"x"
-        os.pwrite(file, block, at)
-        return kept.count(b"k")
+        kept = np.full(2 * CAP, ord("k"), np.uint8)
+        while not (tmp_path / "damaged").exists():
+            time.sleep(0.01)
+        if then == "forks":
+            os.waitpid(os.fork() or os._exit(0), 0)
+        if then != "reads":
+            kept += 1
+        return int(kept.sum())
+
+    def damage():
+        paths = (each for pid in process_tree(rig.pids["0"]) for each in glob(f"/proc/{pid}/fd/*"))
+        for path in (each for each in paths if "slackwater-pages-" in os.path.realpath(each)):
+            with open(os.open(path, os.O_RDWR | os.O_DIRECT), "r+b", buffering=0) as file:
+                if os.fstat(file.fileno()).st_blocks * 512 < CAP:
+                    continue
+                block, at = mmap.mmap(-1, 4096), 0
+                while block[:] != b"k" * 4096:
+                    os.preadv(file.fileno(), [block], at := file.seek(at + MIB, os.SEEK_DATA))
+                return os.pwrite(file.fileno(), block, at) if block.write(b"x") else 0
+        return 0
 
     task = rig.on("0", work)
-    assert isinstance(task.exception(120), DataLost) or task.result() == 2 * CAP
+    eventually(damage)
+    (tmp_path / "damaged").touch()
+    assert task.result(120) == 2 * CAP * (ord("k") + (then != "reads"))
 
 
 def test_a_task_is_paged_beside_its_idle_forks():

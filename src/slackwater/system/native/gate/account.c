@@ -216,6 +216,7 @@ static void publish(int64_t next) {
     me->covered = MIN(lent, resident + replaced);
     me->faults = faults;
     me->present = present;
+    me->cores = cores;
     me->uncounted = uncounted;
     me->wanted = sure + unsure;
     me->least = sure + (is_sampled() ? MIN(unsure, FILL_A_TICK * MIN(threads, 8)) : unsure);
@@ -257,9 +258,13 @@ static void await_answer(void) {
     page->waited += now_us() - began;
 }
 
-/* The reserve is for what its threads can take before their next ticks. */
+/* The reserve is for what its threads can take before their next ticks. All members keep the same,
+ * or a small one would page itself out again and again while a large one saw no need. */
 static void keep_to_window(int64_t next) {
-    int64_t excess = total() + MIN(cores * page->reserve, page->window / 2) - page->window;
+    int64_t most_cores = cores;
+    for (struct member *each = page->members; each < page->members + page->count; each++)
+        if (each->pid) most_cores = MAX(most_cores, each->cores);
+    int64_t excess = total() + MIN(most_cores * page->reserve, page->window / 2) - page->window;
     least_held = MIN(least_held, resident + cached);
     int is_due = excess > 0 && resident + cached > least_held + page->window / 32;
     if (!is_due && !(is_paging && has_new_granule())) return;
