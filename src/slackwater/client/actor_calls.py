@@ -1,7 +1,7 @@
 """A client's calls of actors: each runs in order, or the client hears that it did not.
 
 A call that fails tells through its future. If that was dropped, the actor's next call raises
-instead, or else closing the client does.
+instead, or else closing the client does. The scheduler warns of those that an ended task has left.
 """
 
 from __future__ import annotations
@@ -148,7 +148,13 @@ class ActorCalls:
     def _end_task(self) -> None:
         """Its process may end at any moment afterwards, and nothing can be raised in it now."""
         try:
+            for call in self._unfinished():
+                if not call.detach.is_left:
+                    call.detach = Detach(UNNUMBERED, [call.future.id], is_left=True)
+                    call.future.session.send(call.detach)
             self._hand_over(None)
+            for call in () if worker.has_actor else self._unfinished():
+                call.is_heard = True  # or else some other task would raise for it
             self._raise_unheard()
         except ClusterError as error:
             warnings.warn(str(error), stacklevel=1)

@@ -119,6 +119,7 @@ class Endings:
                     self._store.delete(each)
                 else:
                     self._store.doubted.append(each)
+            task.has_client |= event.had_effect  # which may have been through a client of its own
             times = task.reasons.count(Reason.CRASHED) + 1
             text = f"ended its process {f'{times} times, last ' if times > 1 else ''}with {how}"
             self.restart(task, Reason.CRASHED, last_words=text)
@@ -135,6 +136,7 @@ class Endings:
                 text += f". Its worker has a cap of {self._ledger.cap / MIB:g} MiB"
             return self.end(task, Failure(reason.cause, text))
         task.reasons += (reason,)
+        task.has_client |= task.child_had_effect
         task.losses_when_staged, task.had_effect, task.child_had_effect = -1, False, False
         if has_run and not task.abandoned:
             task.restarts += reason.is_for_memory

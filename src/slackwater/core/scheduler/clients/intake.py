@@ -53,6 +53,7 @@ class Intake:
         self._withheld = engine.generations.withheld
         self._restored = engine.second_runs.restored
         self._saving = engine.saving
+        self._once_children = engine.states.once.children
         self._durable = durable
         self._holds = durable.holds
         self._names = names
@@ -156,7 +157,9 @@ class Intake:
                             self._holds.commit(container, Fact.CONTAINS, result.key)
             case link.Detach() if not self._durable.keys.has_revoked(session):
                 for result in self._cluster.results(change.keys):
-                    if not (result.ready or result.error or result.key in self._holds.detached):
+                    if change.is_left and result.group.session is session:
+                        self._holds.leave(result)
+                    elif not (result.ready or result.error or result.key in self._holds.detached):
                         self._holds.commit(result, Fact.DETACHED, 1)
             case link.Publish():
                 if not change.override and change.name in self._durable.datasets:
@@ -244,6 +247,10 @@ class Intake:
                 raise NoRoom(objection)
             self._recall.heritage.submitted(session, submit, specs)
             self._durable.commit_batch(specs, blob)
+            if any((its := each.options) and its.once for each in specs.unusual):
+                self._once_children.submitted(
+                    filter(None, map(self._cluster.tasks.get, specs.keys))
+                )
             recalled = session.jobs[submit.job].recalled
             for outcome in submit.recalled.keys() & OUTCOMES.values():
                 recalled[outcome] = recalled.get(outcome, 0) + submit.recalled[outcome]

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 
 from slackwater.core.scheduler.base.chores import Chore
 from slackwater.core.scheduler.base.quota import LITERAL
+from slackwater.core.scheduler.durable.left_calls import LeftCalls
 from slackwater.core.scheduler.durable.wants import Wants
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.tasks.transitions import is_worth_shelving
@@ -33,6 +34,8 @@ class Holds:
         engine.second_runs.offspring.release = self.release
         self._wants = Wants(engine.cluster.history)
         self.detached: dict[int, Result] = {}
+        self._left_calls = LeftCalls(engine.cluster, engine.printing)
+        self._heirs: dict[int, int] = {}  # of those that are left calls
         self._by_row: dict[tuple[int, int], list[Result]] = {}
 
     def commit(self, result: Result, fact: int, value: int) -> None:
@@ -55,14 +58,28 @@ class Holds:
         elif fact != Fact.DETACHED:
             self.hold(self.session(value), result, fact == Fact.WANTED)
             self._lifecycle.activate(result)
-        elif value and result.key not in self.detached:
+        else:
+            self._detach(result, value)
+
+    def _detach(self, result: Result, value: int) -> None:
+        if value > 1:
+            self._heirs[result.key] = value
+        if value and result.key not in self.detached:
             self.detached[result.key] = result
             self._lifecycle.hold(result)
             self._lifecycle.watch(result, self._ended)
             self._lifecycle.activate(result)
         elif not value and result.key in self.detached:
             del self.detached[result.key]
+            self._heirs.pop(result.key, None)
             self._lifecycle.let_go(result)
+
+    def leave(self, call: Result) -> None:
+        """The task that made it is ending, and may not have heard of its failure."""
+        if call.error:
+            self._left_calls.ended(call, self._left_calls.heir_of(call))
+        elif not call.ready:
+            self.commit(call, Fact.DETACHED, self._left_calls.heir_of(call))
 
     def apply_all(self, rows: Sequence[tuple[int, int, int | Failure | bytes]]) -> None:
         """Each is a fact, a key and a value. Those about forgotten results are passed over."""
@@ -177,6 +194,8 @@ class Holds:
 
     def _ended(self, result: Result) -> None:
         """A detached task has run to its end."""
+        if heir := self._heirs.get(result.key):
+            self._left_calls.ended(result, heir)
         if result.key in self.detached:
             self.commit(result, Fact.DETACHED, 0)
 

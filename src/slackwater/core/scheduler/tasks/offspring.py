@@ -26,6 +26,7 @@ class Offspring:
         self._cluster = cluster
         self._states = states
         self._lifecycle = lifecycle
+        self._once_children = states.once.children
         self._stopping: dict[int, list[Task]] = {}  # by the key of the task that waits for that
         self._restarting: dict[int, tuple[Worker, Restarting]] = {}  # likewise
         self._left: dict[int, list[Task]] = {}  # unfinished, by the key of a parent that has ended
@@ -45,6 +46,8 @@ class Offspring:
 
     def stop(self, parent: Task) -> None:
         """It is about to run. If it had children, it waits until they have ended."""
+        if self._once_children.is_barred(parent):  # so they need not be cut short
+            return
         if family := self._call_off_children(parent):
             parent.sent_to = NOBODY  # so that the earlier run never goes on without them
             self._await(parent, family)
@@ -53,6 +56,8 @@ class Offspring:
         """The same for a task that its worker starts again by itself."""
         if (parent := worker.task(question.key)) is None:
             self._cluster.recall(worker, [question.key])
+        elif self._once_children.is_barred(parent):
+            self._answer(worker, question)
         elif (family := self._call_off_children(parent)) or parent.key in self._stopping:
             self._restarting[parent.key] = worker, question
             self._await(parent, family)
@@ -62,9 +67,11 @@ class Offspring:
     def _answer(self, worker: Worker, question: Restarting) -> None:
         """Its worker may have stopped it before it heard of a child's effect."""
         parent, traces = worker.task(question.key), self._cluster.traces.get(question.key, 0)
+        failure = self._once_children.objection(parent) if parent else None
         if parent and question.is_for_memory and traces & Trace.EFFECT and not parent.made:
-            self._states.recall(parent, stop=True)
             failure = effect_not_repeated(Failure(Cause.NO_ROOM, STOPPED_FOR_MEMORY))
+        if parent and failure:
+            self._states.recall(parent, stop=True)
             self._lifecycle.fail(parent, failure)
         else:
             self._cluster.tell(worker, question)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from slackwater.core.scheduler.tasks.once_children import OnceChildren
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Begun, Fact, Facts, process_mark
 from slackwater.core.state.records import RUNNING, Result, Task, Worker
@@ -25,6 +26,7 @@ class Once:
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
         self._facts = Facts(cluster)
+        self.children = OnceChildren(cluster)
 
     def objection(self, task: Task) -> Failure | None:
         """Why it can't be sent now."""
@@ -47,6 +49,7 @@ class Once:
 
     def sending(self, task: Task, worker: Worker) -> None:
         self._facts.record(task.result, Fact.BEGUN, process_mark(worker.process))
+        self.children.sending(task)
         self._cluster.history.urgent = self._cluster.history.has_effects = True
 
     def clear(self, task: Task) -> None:

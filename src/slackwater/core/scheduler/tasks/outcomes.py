@@ -115,7 +115,7 @@ class Outcomes:
         cluster, key = self._cluster, task.key
         if task.made or key in cluster.waits or key in cluster.inherited:
             return True
-        return key in cluster.offspring or key in cluster.begun
+        return key in cluster.offspring or key in cluster.begun or key in cluster.once_child
 
     def _await_journal(self, task: Task) -> None:
         """It may act on what a writer has set up, so no crash may have that run again."""
@@ -323,6 +323,8 @@ class Outcomes:
     def _may_retry(self, task: Task, worker: Worker, failure: Failure) -> bool:
         cluster = self._cluster
         if task.in_gang or (task.is_once and failure.cause is not Cause.NO_ROOM):
+            return False
+        if self._states.once.children.is_barred(task):
             return False
         if task.is_once:  # its worker gives another cause once it has begun
             self._states.once.clear(task)

@@ -112,6 +112,7 @@ class Retries:
             for task in tasks:
                 if self._cluster.begun.get(task.key) not in (Begun.AWAITS_USER, Begun.RESUMED):
                     self._states.once.clear(task)  # those are for `Restored.unfencing`
+                self._states.once.children.clear(task)
                 self.steer(task)
                 if task.in_gang:
                     self.enlist(task)

@@ -173,6 +173,8 @@ class SecondRuns:
     def _objection(self, task: Task) -> Failure | None:
         if self.restored.is_barred(task):
             return self._states.once.objection(task)
+        if failure := self._states.once.children.objection(task):
+            return failure
         result = task.result
         any_will_do = task.is_repeatable or is_for_its_only_taker(result)
         built_on = self._cluster.built_on
