@@ -43,7 +43,7 @@ QUESTIONS = {
     "expect": ({"modules": ["pandas", "no library"]}, EVERYONE),
     "datasets": ({}, EVERYONE),
     "dataset": ({"name": "table"}, EVERYONE),
-    "stamped": ({"dataset": "table"}, EVERYONE),
+    "stamped": ({"keys": []}, EVERYONE),
     "who_has": ({"keys": [2 << 32]}, EVERYONE),
     "explain": ({"name": "task"}, EVERYONE),
     "report": ({"job": "2-0"}, EVERYONE),

@@ -11,7 +11,7 @@ from tests.core.desk import Desk
 OUTAGE = 3 * AWAITED_SECONDS
 
 
-def published_again(is_stored=True):
+def published_again(is_stored=True, publishes=True, seconds=None):
     """Returns the store's errand with the stamp from before that, and a look at the answer."""
     desk = Desk(store="s3://night", longest_outage=OUTAGE)
     desk.worker("a")
@@ -23,14 +23,19 @@ def published_again(is_stored=True):
     if is_stored:
         desk.handle(WorkerSpoke("a", [Deposited(deposit.number, deposit.object.name)]))
     earlier = stamping(desk)
-    ann.change(Publish, "later", [key], b"")
-    request = ann.pose("stamped", dataset="later")
+    if publishes:
+        ann.change(Publish, "later", [key], b"")
+    request = ann.pose("stamped", keys=[key], seconds=seconds)
 
     def answer(seconds=1):
         desk.wait(seconds)
         return ann.answer(request)
 
     return desk, earlier, answer
+
+
+def is_confirmed(answer):
+    return not (answer.error or answer.value)
 
 
 def stamping(desk):
@@ -43,7 +48,7 @@ def test_an_earlier_stamp_does_not_end_the_wait():
     desk.handle(StoreAnswered(earlier))
     assert answer() is None
     desk.handle(StoreAnswered(stamping(desk)))
-    assert not answer().error
+    assert is_confirmed(answer())
 
 
 def test_a_stored_result_is_not_confirmed_until_a_failing_store_has_the_stamp():
@@ -51,30 +56,43 @@ def test_a_stored_result_is_not_confirmed_until_a_failing_store_has_the_stamp():
     desk.handle(StoreAnswered(stamping(desk), "it is down"))
     assert answer(AWAITED_SECONDS + 1) is None
     desk.handle(StoreAnswered(stamping(desk)))
-    assert not answer().error
+    assert is_confirmed(answer())
 
 
 def test_the_publisher_is_told_if_the_store_never_takes_the_stamp():
     desk, _, answer = published_again()
     desk.handle(StoreAnswered(stamping(desk), "it is down"))
-    assert "'later' is published, but" in (error := answer(OUTAGE + 1).error)
-    assert "it is down" in error
+    assert answer(OUTAGE - 1) is None
+    assert answer(2).value == "it is down"
+
+
+def test_a_result_that_is_kept_in_any_other_way_gets_a_stamp_too():
+    desk, earlier, answer = published_again(publishes=False)
+    desk.handle(StoreAnswered(earlier))
+    assert answer() is None
+    desk.handle(StoreAnswered(stamping(desk)))
+    assert is_confirmed(answer())
+
+
+def test_the_asker_may_wait_for_less():
+    _, _, answer = published_again(seconds=2)
+    assert answer(3).value == "it does not answer"
 
 
 def test_a_failing_store_does_not_stop_the_publishing_of_what_it_lacks():
     desk, _, answer = published_again(is_stored=False)
     desk.handle(StoreAnswered(stamping(desk), "it is down"))
-    assert not answer().error
+    assert is_confirmed(answer())
 
 
 def test_a_silent_store_delays_that_only_for_a_while():
     _, _, answer = published_again(is_stored=False)
     assert answer(AWAITED_SECONDS - 1) is None
-    assert not answer(2).error
+    assert is_confirmed(answer(2))
 
 
 def test_a_result_that_the_store_lacks_waits_for_no_stamp():
     desk = Desk(store="s3://night")
     ann = desk.client(1)
-    ann.change(Publish, "draw", [ann.submit()], b"")
-    assert not ann.answer(ann.pose("stamped", dataset="draw")).error
+    ann.change(Publish, "draw", [key := ann.submit()], b"")
+    assert is_confirmed(ann.answer(ann.pose("stamped", keys=[key])))

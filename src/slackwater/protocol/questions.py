@@ -110,9 +110,13 @@ class Recipe(Question):
 
 
 class Stamped(Question):
-    """Is answered once the store can show a folder that lacks this dataset to be old."""
+    """Is answered once the store can show a folder that does not keep these results to be old.
 
-    dataset: str
+    The answer is "", or why the store has not taken that stamp in time.
+    """
+
+    keys: list[int]
+    seconds: float | None = None  # to wait, if fewer than `longest_outage`
 
 
 class Datasets(Question):

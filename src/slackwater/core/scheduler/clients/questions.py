@@ -232,8 +232,9 @@ class Questions:
                 return list(self._durable.datasets)
             case q.Dataset():
                 return self._dataset(question)
-            case q.Stamped(name):
-                return self._stamped(name)
+            case q.Stamped(keys, seconds):
+                kept = self._engine.with_contents(self._cluster.results(keys))
+                return self._engine.storing.await_stamp(kept, seconds)
             case q.Replicate():
                 return self._replicate(asker, question)
             case q.Rebalance():
@@ -311,16 +312,6 @@ class Questions:
             results = self._engine.with_contents(self._cluster.results(dataset.keys))
             self._engine.second_runs.restored.asked_for(results)
         return dataset.keys, dataset.description
-
-    def _stamped(self, name: str) -> Generator[None, None, None]:
-        engine = self._engine
-        if engine.storing.is_on and (found := self._durable.datasets.get(name)):
-            results = engine.with_contents(self._cluster.results(found[1].keys))
-            if error := (yield from engine.storing.await_stamp(results)):
-                raise OrderFailed(
-                    f"{name!r} is published, but an old copy of the state folder could still "
-                    f"delete its results from the store, which is failing: {error}"
-                )
 
     def _replicate(self, asker: Session, question: q.Replicate) -> Order:
         cluster, user = self._cluster, asker.principal

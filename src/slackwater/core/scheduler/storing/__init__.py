@@ -8,6 +8,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from itertools import chain, islice
+from math import inf
 
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.exposure import exchange_of
@@ -98,18 +99,21 @@ class Storing:
                 self._unstored += len(keys)
                 self.rows.stamp()
 
-    def await_stamp(self, published: Iterable[Result]) -> Generator[None, None, str]:
+    def await_stamp(self, kept: Iterable[Result], most: float | None) -> Generator[None, None, str]:
         """An old folder may know these results' objects, and only the stamp keeps it from deleting
         them. Returns why the store has not taken it, if one of them is there and so at risk.
 
         A failing store is not waited for on behalf of results that have yet to be written to it.
         """
         cluster, witness, objects = self._cluster, self._witness, self._objects
-        known = [each for each in published if each.key in objects.by_key]
+        if not (known := [each for each in kept if each.key in objects.by_key]):
+            return ""
+        self.rows.stamp()
         are_stored = any(objects.of(each) or not each.ready for each in known)
-        longest = cluster.settings.longest_outage if are_stored else AWAITED_SECONDS
+        longest = min(cluster.settings.longest_outage, inf if most is None else most)
+        longest = longest if are_stored else AWAITED_SECONDS
         stamp, deadline = objects.store.stamp, cluster.now + longest
-        while known and witness.told < stamp:
+        while witness.told < stamp:
             if cluster.now >= deadline or (self.upkeep.error and not are_stored):
                 return (self.upkeep.error or "it does not answer") if are_stored else ""
             witness.cycle()
