@@ -55,7 +55,7 @@ def logs(options: argparse.Namespace) -> None:
 
 
 def wait(options: argparse.Namespace) -> int:
-    job, limit = typed(options.job), _limit(options.limit)
+    job, limit = typed(options.job), limit_of(options.limit)
     deadline = None if limit is None else time.monotonic() + limit
     if limit is not None:
         options.timeout = min(options.timeout, limit)
@@ -106,7 +106,7 @@ def cancel(options: argparse.Namespace) -> None:
         print(f"Cancelled {printable(job)}")
 
 
-def _limit(text: str | None) -> float | None:
+def limit_of(text: str | None) -> float | None:
     if text is None:
         return None
     with suppress(ValueError):

@@ -12,6 +12,7 @@ from slackwater import __version__
 from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.deploy.sources import ROLES, Settings, flag_of, unknown
 
+LIMIT_HELP = "give up connecting or waiting after this, as in 2h"
 ADDRESS_HELP = (
     "the scheduler, as tcp://HOST:PORT, and any standbys after commas "
     "(default: SLACKWATER_ADDRESS, else this machine)"
@@ -71,10 +72,14 @@ def build_parser() -> Parser:
         added.add_argument("--token-socket", type=int, help=argparse.SUPPRESS)
         return added
 
-    def question(name: str, meaning: str) -> Parser:
+    def question(name: str, meaning: str, may_wait: bool = False) -> Parser:
         added = command(name, "questions", meaning)
         added.add_argument("--address", help=ADDRESS_HELP)
-        added.add_argument("--timeout", type=float, default=5, help="seconds to wait to connect")
+        if may_wait:
+            added.add_argument("--timeout", dest="limit", metavar="TIME", help=LIMIT_HELP)
+        else:
+            meaning = "seconds to wait to connect"
+            added.add_argument("--timeout", type=float, default=5, help=meaning)
         added.add_argument("--json", action="store_true", help="print JSON")
         return added
 
@@ -129,17 +134,14 @@ def build_parser() -> Parser:
     which.add_argument("--all", action="store_true", help="all yours, or as an operator everyone's")
     _add_search(question("history", "find past jobs, and total each user's slot time"))
 
-    _add_submit(
-        question("submit", "run a Python script on the cluster, and print its job's number")
-    )
+    meaning = "run a Python script on the cluster, and print its job's number"
+    _add_submit(question("submit", meaning, may_wait=True))
     _add_jobs(question("jobs", "list submitted scripts"))
     logs = command("logs", "jobs", "print a submitted script's output")
     logs.add_argument("--timeout", type=float, default=5, help="seconds to wait to connect")
     wait = command("wait", "jobs", "wait for a submitted script, and exit with its status")
     wait.set_defaults(timeout=WAIT_CONNECT_SECONDS)
-    wait.add_argument(
-        "--timeout", dest="limit", metavar="TIME", help="give up after this, as in 2h"
-    )
+    wait.add_argument("--timeout", dest="limit", metavar="TIME", help=LIMIT_HELP)
     wait.add_argument("--json", action="store_true", help="print JSON")
     for about_a_script in (logs, wait):
         about_a_script.add_argument("job", metavar="JOB", help="its number, or its --id")

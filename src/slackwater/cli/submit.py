@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import quote
 
-from slackwater.cli.jobs import typed, wait
+from slackwater.cli.jobs import limit_of, typed, wait
 from slackwater.cli.questions import connected, printed_as_json
 from slackwater.client import Client, work
 from slackwater.client.archives import Archive
@@ -36,6 +36,8 @@ _JOB_NUMBER = re.compile(r"\d+-\d+")
 
 def submit(options: argparse.Namespace) -> int:
     program, placing, id = _program(options), _placing(options), _checked_id(options.id)
+    if limit := limit_of(options.limit):  # a short wait must not keep the script from being sent
+        options.timeout = max(options.timeout, limit) if options.wait or options.follow else limit
     variables = dict(map(_variable, options.env))
     packages = [*filter(None, [options.working_dir]), *options.package]
     try:
@@ -65,7 +67,7 @@ def submit(options: argparse.Namespace) -> int:
     ignored = COMPARED if options.ignore_versions else ()
     with connected(options, environment=options.environment, ignore_versions=ignored) as client:
         answer = (id and ask(client, steps.Find(id, digest))) or send(client)
-    options.job, options.limit = answer["job"], None
+    options.job = answer["job"]
     if not printed_as_json(options, answer):
         print(options.job, file=sys.stderr if options.follow else sys.stdout)
     sys.stdout.flush()
