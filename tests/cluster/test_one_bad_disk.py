@@ -3,12 +3,15 @@
 import errno
 import importlib
 import os
+import shutil
 import sys
 
 import dask
 import pytest
 
-from slackwater import wait
+from slackwater import KilledWorker, get_worker, wait
+from slackwater.protocol.pauses import HUNG_DISK
+from slackwater.protocol.slots import stand_ins_of
 from tests.deploy.processes import eventually
 
 # These stand in for the disk in every process of a worker.
@@ -46,10 +49,30 @@ FAULT = os.path.join(os.path.dirname(__file__), "fault")
 for name in "pwrite", "pwritev", "posix_fallocate":
     setattr(os, name, failing(getattr(os, name)))
 """
+# Every change in the spill folder blocks, as on a frozen file system. Only the wait is shortened.
+FROZEN = """
+import os, sys, time
 
+def block(event, arguments):
+    is_change = event in ("os.mkdir", "os.rename", "os.remove", "os.rmdir")
+    if is_change or (event == "open" and arguments[2] & os.O_ACCMODE):
+        while "/spill-bad" in str(arguments[0]) and os.path.exists(FAULT):
+            time.sleep(0.05)
 
-def bug(name):
-    return pytest.mark.xfail(strict=True, reason=f"journal/bugs/{name}.md")
+FAULT = os.path.join(os.path.dirname(__file__), "fault")
+if "--name=bad" in sys.argv:
+    from slackwater.core.worker import rereading
+    rereading.UNREADABLE_SECONDS = 3.0
+    sys.addaudithook(block)
+"""
+NO_LINKS = """
+import errno, os
+
+def link(*_, **__):
+    raise OSError(errno.EROFS, os.strerror(errno.EROFS))
+
+os.link = link
+"""
 
 
 def start(fleet, disk, healthy=1):
@@ -97,11 +120,37 @@ def test_a_task_that_imports_its_users_module_outlasts_a_hung_disk(fleet, monkey
         del sys.modules["clients_rates"]
 
 
-def test_a_task_leaves_a_worker_whose_disk_refuses_an_upload(fleet):
-    client = start(fleet, NO_ROOM)
+@pytest.mark.parametrize("disk", [NO_ROOM, NO_LINKS], ids=["full", "read-only"])
+def test_a_task_leaves_a_worker_whose_disk_refuses_an_upload(fleet, disk):
+    client = start(fleet, disk)
     (upload := fleet.folder / "site" / "uploaded.txt").write_text("unused")
     client.upload_file(str(upload))
     assert prefer_bad(client, abs, -1).result(120) == 1
+
+
+@pytest.mark.parametrize("is_folder", [False, True])
+def test_a_worker_whose_disk_hangs_at_an_upload_says_so_and_can_be_stopped(fleet, is_folder):
+    client = start(fleet, FROZEN)
+    (upload := fleet.folder / "site" / "uploaded").mkdir()
+    (upload / "rates.txt").write_text("unused")
+    (fleet.folder / "site" / "fault").touch()
+    client.upload_file(str(upload if is_folder else upload / "rates.txt"))
+    pinned = client.submit(abs, -2, workers=["bad"])  # as a folder is fetched only for a task
+    assert prefer_bad(client, abs, -1).result(60) == 1
+    eventually(lambda: HUNG_DISK in str(fleet.status()))
+    assert not pinned.done()
+    fleet.processes["bad"].terminate()
+    assert fleet.processes["bad"].wait(60) == 0
+
+
+def test_the_folders_of_a_process_that_crashed_are_removed(fleet):
+    def crash():
+        os.mkdir(f"{os.path.dirname(get_worker().local_directory)}/{stand_ins_of(os.getpid())}")
+        os._exit(1)
+
+    assert isinstance(fleet.start(1).submit(crash).exception(60), KilledWorker)
+    pattern = stand_ins_of(0).replace("0", "*")
+    eventually(lambda: not list(fleet.folder.glob(f"spill-w0/*-files/{pattern}")))
 
 
 def test_a_task_that_needs_paging_leaves_a_worker_whose_disk_is_failing(fleet):
@@ -113,9 +162,12 @@ def test_a_task_that_needs_paging_leaves_a_worker_whose_disk_is_failing(fleet):
     assert [each.result(120) for each in tasks] == [300 << 20] * 8
 
 
-@bug("full-disk-fails-a-second-run")
-def test_a_second_run_leaves_a_worker_that_has_no_room_for_its_private_copies(fleet):
+@pytest.mark.parametrize("refused", ["write", "folder"])
+def test_a_second_run_leaves_a_worker_that_has_no_room_for_its_private_copies(fleet, refused):
     def export(path):
+        if refused == "folder" and get_worker().name == "bad":
+            os.write(2, b"refused\n")
+            shutil.rmtree(os.path.dirname(get_worker().local_directory))  # so it can't be made
         with open(path, "w") as file:
             if "/spill-bad/" in os.readlink(f"/proc/self/fd/{file.fileno()}"):
                 os.write(2, b"refused\n")

@@ -2,9 +2,8 @@
 
 import os
 
-import pytest
-
 from slackwater import WorkerPlugin
+from tests.deploy.processes import eventually
 
 NO_ROOM = """
 import errno, os, re
@@ -18,7 +17,6 @@ os.mkdir = mkdir
 """
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/refused-plugin-fails-tasks.md")
 def test_a_task_leaves_a_worker_whose_disk_refuses_its_plugin(fleet):
     class Stage(WorkerPlugin):
         scope = "process"
@@ -35,3 +33,4 @@ def test_a_task_leaves_a_worker_whose_disk_refuses_its_plugin(fleet):
     client.wait_for_workers(2, timeout=120)
     stage = client.submit(os.getenv, "STAGE", workers=["full"], allow_other_workers=True)
     assert stage.result(120) == "test"
+    eventually(lambda: "can't be stored: [Errno 28]" in str(fleet.status()))

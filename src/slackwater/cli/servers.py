@@ -84,6 +84,10 @@ def scheduler(options: argparse.Namespace) -> None:
             os.execv(sys.executable, [*sys.orig_argv, *flags])
 
 
+def _abandon(left: int) -> None:
+    os._exit(RESULTS_LEFT if left else 0)
+
+
 def worker(options: argparse.Namespace) -> None:
     _let_inherit(options.token_socket, False)
     settings = load(WorkerSettings, vars(options), options.config)
@@ -117,9 +121,8 @@ def worker(options: argparse.Namespace) -> None:
 
             settings = replace(settings, spill_dir=str(stack.enter_context(scratch_folder())))
         try:
-            if run_worker(
-                address, settings, token, note_token, note_losses, folder_lasts, options.health_port
-            ):
+            reports = note_token, note_losses, folder_lasts, _abandon
+            if run_worker(address, settings, token, *reports, options.health_port):
                 raise SystemExit(RESULTS_LEFT)
         except NoScheduler as error:
             if not options.outcome_file:

@@ -17,6 +17,7 @@ from slackwater.client.arguments import Workers, refuse
 from slackwater.client.asynchronous import start_thread
 from slackwater.client.errors import (
     ClusterError,
+    ClusterFull,
     EnvironmentMismatch,
     LimitExceeded,
     TeardownError,
@@ -189,6 +190,8 @@ class SettingUp(Operations):
             is_refused |= isinstance(error, LimitExceeded)
             if is_refused or not isinstance(error, ClusterError):
                 raise error
+            if isinstance(error, ClusterFull):  # it runs no task until it has the plugin
+                log.warning("a worker is left out for now: %s", error)
         return {url: each for url, each in outcomes.items() if url not in errors}
 
     def _before_closing(self) -> None:

@@ -15,6 +15,8 @@ from slackwater.protocol.memory import Detour
 from slackwater.protocol.observing import Sampled, Timed
 from slackwater.protocol.plugins import Applied
 
+NO_STAND_INS = "its second run needs private files in its worker's spill folder"
+
 
 def stand_ins_of(pid: int) -> str:
     """The folder, beside the local directory, for what a process's replays write."""
@@ -70,7 +72,6 @@ class Context(Record):
     is_for_call: bool = False  # in a base; or else it is for plugins
     is_home: bool = False  # it is a base, though this is for an ordinary task
     edition: bytes = b""  # as in its Kit
-    lacks_room: bool = False  # its `refusal` is this disk's, so another worker may run the task
 
 
 Equipment = tuple[int, tuple[int, ...]]  # a task's slots, and the numbers of its GPUs

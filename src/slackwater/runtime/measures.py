@@ -14,6 +14,11 @@ CLOCK_SECONDS = 2.0  # by which a file's time may be behind
 ARENA_NAME = "slackwater-arena"  # surveys leave out memory files that are named like this
 
 
+def is_uninterruptible(pid: int) -> bool:
+    """Whether it is waiting for a disk or another device."""
+    return _read(f"/proc/{pid}/stat").rpartition(b")")[2].split()[:1] == [b"D"]
+
+
 def _read(path: str) -> bytes:
     try:
         with open(path, "rb", buffering=0) as file:

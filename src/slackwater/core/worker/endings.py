@@ -98,6 +98,8 @@ class Endings:
             self.refuse(task)
         elif slot.pager and code == -signal.SIGBUS:
             self._cannot_page(slot, task, DISK_FAILS)
+        elif event.lacked_disk:
+            self.end(task, Failure(Cause.NO_ROOM, process.NO_STAND_INS))
         elif event.overreached:
             self.end(task, Failure(Cause.LOST, OVERREACHED))
         elif event.overheld:
@@ -376,6 +378,12 @@ class Endings:
         else:
             crashes *= not task.abandoned
             self._outbox.append(link.Returned([key], crashes, runs=[task.run.number]))
+
+    def give_up(self, task: Task, failure: Failure) -> None:
+        """For set-up that has not begun, and that no other worker could do."""
+        self._withdraw(task)
+        self.forget(task)
+        self._outbox.append(link.Erred(task.run.key, failure, task.run.number, True))
 
     def _report_error(
         self,

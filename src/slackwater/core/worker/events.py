@@ -183,6 +183,7 @@ class SlotDied(Struct, gc=False):
     outgrew: int = 0  # what it held, if it was killed for growth that could not be made to wait
     overheld: bool = False  # it was killed as its lease had lapsed
     overreached: bool = False  # see Fence
+    lacked_disk: bool = False  # for a replay's private files
     had_effect: bool = False  # as in Holding
     had_begun: bool = True  # to load or run its task
 

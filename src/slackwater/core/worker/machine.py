@@ -345,7 +345,8 @@ class WorkerMachine:
     def _disk_hung(self) -> None:
         """The memory that tasks wait for may never be free again, so they go elsewhere."""
         self.board.clear()
-        self._pausing.disk_hung()
+        self._pausing.disk_bars_all()
+        self.slots.files.disk_hung(self.store.now)
         for slot in [each for each in self.slots.all if each.waiting_since or each.leans_on_disk]:
             self._tasks.endings.leave_hung_disk(slot)
         self._tasks.hand_back()
@@ -430,6 +431,9 @@ class WorkerMachine:
         self.store.report_moves()
         stuck = self.health.stalled or bool(self.health.paused and not store.leaving)
         self._tasks.tick()
+        setup = self.slots.setup
+        if self.slots.files.has_refused and (refusal := setup.refusal(setup.everyones)):
+            self._pausing.disk_bars_all(refusal)
         self._crawling.tick()
         self._seceding.tick(stuck)
         if ousted := self._tasks.lending.tick():

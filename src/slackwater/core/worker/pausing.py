@@ -88,11 +88,14 @@ class Pausing:
         """Stalls at once, because nothing more can leave memory."""
         self._set(self._store.explain(reason), stalled=True, out_of_room=True)
 
-    def disk_hung(self) -> None:
-        """Stalls, since the memory that reads and writes have taken may never be free again."""
-        self._hung_until = self._store.now + HUNG_SECONDS
-        if self.health.paused != HUNG_DISK:
-            self._set(HUNG_DISK, stalled=True)
+    def disk_bars_all(self, reason: str = HUNG_DISK) -> None:
+        """Stalls, since the disk lacks what every task needs. Or else it hangs, and the memory
+        that reads and writes have taken may never be free again."""
+        is_hung = self.health.paused == HUNG_DISK and self._store.now < self._hung_until
+        if reason == HUNG_DISK or not is_hung:
+            self._hung_until = self._store.now + HUNG_SECONDS
+            if self.health.paused != reason:
+                self._set(reason, stalled=True)
 
     def _excess(self, share: float) -> int:
         """Bytes past a share of usable memory. Negative if it is short of that share."""

@@ -58,7 +58,7 @@ class Tasks:
         self.endings = Endings(
             store, slots, pausing, self.assigned, self._queueing, self.reports, self.printing
         )
-        self._refusals = Refusals(store, self.assigned, self.endings)
+        self._refusals = Refusals(store, slots, self.assigned, self.endings)
         self._ledger = store.ledger
         self._store = store
         self._slots = slots

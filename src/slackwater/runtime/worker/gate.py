@@ -105,6 +105,11 @@ class Gate:
         return bool(self._page.overreached)
 
     @property
+    def lacked_disk(self) -> bool:
+        """Whether that was only because the disk refused a replay's private file."""
+        return bool(self._page.lacked_disk)
+
+    @property
     def disk_call(self) -> int:
         """The number of the root's call to the spill disk, or 0 if it is in none or is stopped."""
         page = self._page

@@ -10,6 +10,7 @@ import os
 import signal
 import time
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import uvloop
@@ -36,6 +37,7 @@ from slackwater.protocol.environments import NAME
 from slackwater.protocol.exchanges import Partners
 from slackwater.protocol.intents import Intent, IntentRecorded
 from slackwater.protocol.observing import Probe, Probed
+from slackwater.protocol.pauses import HUNG_DISK
 from slackwater.protocol.plugins import LastWords, PluginState
 from slackwater.protocol.post import GetByPost, Post, Posted
 from slackwater.protocol.store import Deposit, Deposited, Proxy, Unserved, UseStore
@@ -90,9 +92,13 @@ def run_worker(
     on_token: OnToken,
     on_losses: OnLosses,
     folder_lasts: bool,
+    abandon: Callable[[int], object],
     health_port: int = 0,
 ) -> int:
-    """Returns how many results and tasks it left. `on_losses` hears of its last teardowns."""
+    """Returns how many results and tasks it left. `on_losses` hears of its last teardowns.
+
+    If the disk hangs, `abandon` gets that number and must exit, as Python would wait for threads.
+    """
     least = MIN_MEMORY_LIMIT + (min(settings.slots, MOST_FRESH) - 1) * FRESH_PROCESS
     if settings.memory_limit < least:
         raise StartError(
@@ -107,7 +113,10 @@ def run_worker(
         if worker.in_folder and not folder_lasts:
             text = "%d results go with the temporary spill folder: give --spill-dir to keep them"
             log.error(text, worker.in_folder)
-            return worker.in_folder
+            worker.left = worker.in_folder
+        if worker.has_left_disk:
+            log.error("stopping without tidying up, as %s", HUNG_DISK)
+            abandon(worker.left)
         return worker.left
 
     try:
@@ -228,13 +237,20 @@ class Worker:
                     await duties
         finally:
             self._spill.catalogue.recorders = self._machine.recorders
-            if not self._spill.close(self._machine.unrecorded) and self._has_written_out:
+            is_whole = self._spill.prober.run(partial(self._spill.close, self._machine.unrecorded))
+            if is_whole is None:  # the disk hangs
+                is_whole = not self._spill.catalogue
+            if not is_whole and self._has_written_out:
                 log.error(
                     "stopping with results lost: %s is removed or not whole", self._spill.path
                 )
                 self.left = max(self.left, 1)
             self._depositing.close()
             await self._close_slots()
+
+    @property
+    def has_left_disk(self) -> bool:
+        return self._spill.prober.gave_up
 
     def obstacle(self) -> str:
         """Why it takes no work. A pause for memory is part of its work."""
@@ -427,11 +443,10 @@ class Worker:
                 self._report(events.Signal.REPLACED)
             if spill.hangs.tick(pause):
                 self._report(events.Signal.READS_HUNG)
-            is_leant_on = any(each.leans_on_disk for each in self._machine.slots.all)
-            is_silent = spill.prober.tick(pause, is_leant_on)
+            is_silent = spill.prober.tick(pause, self._slots.leans_on_disk)
             if spill.write_hangs.tick(pause) or is_silent:
                 self._report(events.Signal.WRITES_HUNG)
-            for index in self._slots.find_stuck(pause):
+            for index in self._slots.find_stuck(pause, is_silent):
                 spill.prober.suspect()
                 self._report(events.StuckOnDisk(index))
             self._act_on(events.Signal.TICK)

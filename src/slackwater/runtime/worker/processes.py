@@ -85,6 +85,7 @@ class TaskProcess:
         self.index = index
         self.gate = gate
         self.pid = 0
+        self.named_after = 0  # its folders are, and this is its pid even once it has ended
         self.messages = 0  # that it has sent, but for the UNORDERED
         self._killed = self.is_closing = False
         self._in_task = False
@@ -213,7 +214,7 @@ class TaskProcess:
     async def _live(self, starting: Awaitable[_Started | None]) -> None:
         started, code = await starting, -int(signal.SIGKILL)
         if started is not None:
-            self.pid = started.pid
+            self.pid = self.named_after = started.pid
             handle = await _persist(partial(pidfd_open, started.pid))
             if self._killed:
                 self._end_tree()

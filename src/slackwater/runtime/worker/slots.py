@@ -6,7 +6,6 @@ import asyncio
 import contextlib
 import logging
 import os
-import shutil
 import signal
 import time
 from collections.abc import Awaitable, Callable
@@ -61,7 +60,6 @@ from slackwater.runtime.worker.recorder import Recorder
 from slackwater.runtime.worker.sightings import Sightings
 from slackwater.runtime.worker.spill.file import SpillFile
 from slackwater.runtime.worker.uploads import Uploads
-from slackwater.system.trees import remove_tree
 from slackwater.task.environment import task_environment
 
 log = logging.getLogger(__name__)
@@ -145,9 +143,10 @@ class SlotDriver:
         await self._tear_down()
         for process in processes:
             process.kill()
-        await asyncio.gather(*(each.life for each in processes), return_exceptions=True)
+        lives = asyncio.gather(*(each.life for each in processes), return_exceptions=True)
+        await self._spill.prober.wait_for(lives)
         self._lookout.ties.close()
-        self._uploads.remove_all()
+        self._spill.prober.run(self._uploads.remove_all)
 
     async def _tear_down(self) -> None:
         """Task processes go first, as a base may take away what they use."""
@@ -175,8 +174,14 @@ class SlotDriver:
         self._lookout.tick()
         self._signpost.show(self._schedulers.addresses)
 
-    def find_stuck(self, seconds: float) -> list[int]:
-        return self._lookout.find_stuck(seconds, self._behind_punches)
+    @property
+    def leans_on_disk(self) -> bool:
+        """Whether something may be waiting for the spill disk, in calls that can't be timed."""
+        is_leant_on = any(each.leans_on_disk for each in self._machine.slots.all)
+        return is_leant_on or self._uploads.leans_on_disk or bool(self._lookout.blocked)
+
+    def find_stuck(self, seconds: float, is_disk_hung: bool) -> list[int]:
+        return self._lookout.find_stuck(seconds, self._behind_punches, is_disk_hung)
 
     def _is_writing(self, process: TaskProcess) -> bool:
         return process.is_writing(self._board.began_at.get(process.index, 0.0))
@@ -328,7 +333,7 @@ class SlotDriver:
         gate = self._processes[index].gate
         died = events.SlotDied(index, code, gate.was_refused, gate.outgrew, gate.was_overheld)
         died.overreached, died.had_effect = gate.overreached, gate.may_have_acted
-        died.had_begun = gate.has_taken_task
+        died.had_begun, died.lacked_disk = gate.has_taken_task, gate.lacked_disk
         self._machine.collect(time.monotonic())
         self._report(died)
         self._step()
@@ -369,11 +374,11 @@ class SlotDriver:
 
     def _end(self, index: int) -> None:
         def gone(_: object) -> None:
-            gate = self._processes.pop(index).gate
+            ended = self._processes.pop(index)
+            gate, pid = ended.gate, ended.named_after
             self._board.leave(index)
-            shutil.rmtree(links, ignore_errors=True)
-            self._discard(script)
-            self._discard(stand_ins)
+            for name in str(pid), folder_of(pid), stand_ins_of(pid):
+                self._uploads.discard(name)
             _note_lost_teardowns(slot)
             if not self._closed:
                 self._report(events.Ended(index, gate.may_have_acted))
@@ -381,9 +386,7 @@ class SlotDriver:
 
         if not (process := self._processes.get(index)):
             return
-        slots, links = self._machine.slots, self._files / str(process.pid)
-        slot, script = slots.at(index), self._files / folder_of(process.pid)
-        stand_ins = self._files / stand_ins_of(process.pid)
+        slot = self._machine.slots.at(index)
         if (slot.owes or slot.has_served) and process.is_between_tasks:
             process.silence()
             self._errands.start(_close(process, slot))
@@ -392,12 +395,6 @@ class SlotDriver:
             if slot.ousted:
                 self._lookout.report_effect(process)
         process.life.add_done_callback(gone)
-
-    def _discard(self, folder: Path) -> None:
-        """It may be large, and another process may come to want its name."""
-        with contextlib.suppress(OSError):
-            aside = folder.rename(folder.with_suffix(f".{time.monotonic_ns()}"))
-            self._errands.start(asyncio.to_thread(remove_tree, aside))
 
 
 async def _close(process: TaskProcess, slot: Process) -> None:

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import errno
 import importlib.util
 import os
 import sys
@@ -12,6 +11,7 @@ from collections.abc import Iterator
 from slackwater import program
 from slackwater.protocol.kits import KIT_FILE, Kit, read_kit
 from slackwater.protocol.slots import INSTALLED, Context
+from slackwater.system.faults import is_disk_fault
 from slackwater.task.process import s3_models
 from slackwater.task.uploads.on_disk import OnDisk
 from slackwater.task.uploads.reads import Reads
@@ -236,7 +236,7 @@ class Code:
             except OSError as error:
                 if file in own:
                     self._unlinked = f"the uploaded {os.path.basename(file)} can't be used: {error}"
-                    self.lacks_room = error.errno in (errno.ENOSPC, errno.EDQUOT)
+                    self.lacks_room = is_disk_fault(error)
             with contextlib.suppress(OSError):
                 # Bytecode may lie elsewhere, and Python tells versions only by second and size.
                 os.unlink(importlib.util.cache_from_source(link))

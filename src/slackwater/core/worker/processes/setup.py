@@ -102,6 +102,11 @@ class SetUp:
     def present_line(self, user: int) -> Line:
         return self._of_users.get(user, self.everyones)
 
+    def refusal(self, line: Line, is_patient: bool = False) -> str:
+        """Why the disk keeps it from setting up its next plugin, or ""."""
+        is_behind = not set(line.settled).issuperset(line.plugins)
+        return self._files.refusal_of_plugins(line.owner, is_patient) if is_behind else ""
+
     def line_at(self, base: Process) -> Line | None:
         """The line whose base this is."""
         line = self.lines.get(base.line)
@@ -111,8 +116,6 @@ class SetUp:
         context = self._context(process, run)
         if process.packages:
             context = replace(context, code=with_packages(context.code, process.packages))
-        if context.refusal and self._files.is_refused(run):
-            context = replace(context, lacks_room=True)
         edition = self._files.edition_of(run)
         return context if edition == context.edition else replace(context, edition=edition)
 

@@ -113,7 +113,7 @@ class SpillFile:
         self._buffer_size = min(max(share & -PAGE, BUFFER_BYTES), PIECE_BYTES)
         self._puncher = ThreadPoolExecutor(1, "spill-puncher")
         self._punching: Future[None] | None = None
-        self.prober = Prober(partial(self._writers.submit, self._probe))
+        self.prober = Prober(partial(ThreadPoolExecutor(1, "prober").submit, self._probe))
         self._writing = self._reading = 0
         self._complained_at = -COMPLAINT_SECONDS
         self._timed = 0, 0.0  # the bytes and seconds of reads that are not yet in the rate
@@ -190,7 +190,7 @@ class SpillFile:
 
     def _probe(self) -> None:
         """Writes a page beside the file, and reads it back."""
-        flags, page = os.O_TMPFILE | os.O_RDWR | os.O_DIRECT, self._buffer()[:PAGE]
+        flags, page = os.O_TMPFILE | os.O_RDWR | os.O_DIRECT, new_buffer(PAGE)
         with contextlib.suppress(OSError), open(os.open(self.path.parent, flags), "wb", 0) as file:
             os.pwrite(file.fileno(), page, 0)
             os.preadv(file.fileno(), [page], 0)

@@ -5,11 +5,14 @@ from __future__ import annotations
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Callable, Iterator
-from concurrent.futures import Future
-from typing import Any
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from typing import Any, TypeVar
 
 from slackwater.core.worker.rereading import UNREADABLE_SECONDS
 
+T = TypeVar("T")
+
+LOOK_SECONDS = 0.1
 PROBE_SECONDS = 2.0  # from the start of one to that of the next
 
 
@@ -51,12 +54,30 @@ class Hangs:
 
 
 class Prober:
-    """Tries the disk on behalf of tasks, whose page faults and own files the worker can't time."""
+    """Tries the disk on behalf of those whose page faults and own files the worker can't time."""
 
     def __init__(self, begin: Callable[[], Future[None]]) -> None:
+        self.gave_up = False  # a wait, so some thread or process may never end
         self._begin = begin
         self._probe: Future[None] | None = None  # until it is seen to have ended
         self._age = 0.0  # of the latest
+
+    def run(self, work: Callable[[], T]) -> T | None:
+        """For a worker that is ending. It blocks, and gives None once the disk is seen to hang."""
+        running = ThreadPoolExecutor(1, "closer").submit(work)
+        while wait([running], LOOK_SECONDS).not_done:
+            if self._gives_up():
+                return None
+        return running.result()
+
+    async def wait_for(self, work: asyncio.Future[Any]) -> None:
+        """The same, without blocking."""
+        while (await asyncio.wait([work], timeout=LOOK_SECONDS))[1] and not self._gives_up():
+            continue
+
+    def _gives_up(self) -> bool:
+        self.gave_up |= (is_hung := self.tick(LOOK_SECONDS, is_leant_on=True))
+        return is_hung
 
     def suspect(self) -> None:
         """A task's call has hung. Once that is ended, only a probe can tell when it is over."""

@@ -30,7 +30,8 @@ def note_successor(spill_file: Path) -> None:
 
 def take_successors_note(spill_file: Path) -> bool:
     with contextlib.suppress(OSError):
-        _note(spill_file, "successor").unlink()
+        (note := _note(spill_file, "successor")).stat()  # or a frozen disk would block the caller
+        note.unlink()
         return True
     return False
 

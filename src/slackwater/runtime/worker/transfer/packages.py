@@ -56,6 +56,10 @@ class Packages:
         self._changing: set[str] = set()
         self._errands = Errands()
 
+    @property
+    def is_changing(self) -> bool:
+        return bool(self._changing)
+
     def install(self, package: Package) -> None:
         self._wanted[package.digest] = package
         self._follow(package.digest)
@@ -105,7 +109,7 @@ class Packages:
 
     async def _obtain(self, package: Package, failures: int) -> None:
         leader, pieces = self._schedulers.leader, self._pieces(package.digest)
-        pieces.mkdir(parents=True, exist_ok=True)
+        await asyncio.to_thread(pieces.mkdir, parents=True, exist_ok=True)
         with contextlib.closing(await self._connect(leader, Purpose.PACKAGE)) as guide:
             with _on_network():
                 guide.send(Seek(package.digest, self.address, failures))
@@ -133,7 +137,7 @@ class Packages:
                     if not await is_coming(source, size):
                         raise _Unavailable("" if peer else "the scheduler has lost it")
                 digest = xxh3_64()
-                with open(self._pieces(package.digest) / str(index), "wb") as file:
+                async with _created(self._pieces(package.digest) / str(index)) as file:
                     for start in range(0, size, PIECE_BYTES):
                         with _on_network():
                             await source.receive_into(part := buffer[: size - start])
@@ -159,6 +163,16 @@ def _on_network() -> Iterator[None]:
     except OSError as error:
         log.debug("can't fetch a package: %r", error)
         raise _Unavailable from None
+
+
+@contextlib.asynccontextmanager
+async def _created(path: Path) -> AsyncIterator[BinaryIO]:
+    """Opening and closing write to the disk too, which may hang."""
+    file = await asyncio.to_thread(lambda: path.open("wb"))
+    try:
+        yield file
+    finally:
+        await asyncio.to_thread(file.close)
 
 
 async def _read(file: BinaryIO) -> AsyncIterator[memoryview]:

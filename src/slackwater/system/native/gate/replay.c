@@ -52,14 +52,20 @@ static char *stand_in_for(const char *prefix, const char *name, const char *suff
     return own;
 }
 
+/* The run can't be kept from the real files without what the disk has refused. */
+static void end_for_disk(void) {
+    page->lacked_disk = 1;
+    slackwater_overreach();
+}
+
 static void begin_stand_ins(void) {
-    if (syscall(SYS_mkdirat, AT_FDCWD, page->stand_ins, 0700) && errno != EEXIST) slackwater_overreach();
+    if (syscall(SYS_mkdirat, AT_FDCWD, page->stand_ins, 0700) && errno != EEXIST) end_for_disk();
     page->has_stand_ins = 1;
 }
 
 static void leave_note(const char *kind, const char *name) {
     char note[PATH_MAX];
-    syscall(SYS_mknodat, AT_FDCWD, stand_in_for(kind, name, "", note), S_IFREG, 0);
+    if (syscall(SYS_mknodat, AT_FDCWD, stand_in_for(kind, name, "", note), S_IFREG, 0) && errno != EEXIST) end_for_disk();
 }
 
 static const char *place_of(const char *path, const char *name, enum use use, char *own) {
@@ -124,7 +130,7 @@ EXPORT int slackwater_discard_writes(int file) {
     if (suffix && exists(strndupa(name, strlen(name) - strlen(suffix)))) return 0;
     snprintf(name, sizeof name, "%.4000s.%ld", page->stand_ins, syscall(SYS_gettid));
     int other = syscall(SYS_openat, AT_FDCWD, name, O_RDWR | O_CREAT | O_CLOEXEC | (flags & O_APPEND), 0600);
-    if (other < 0) slackwater_overreach();
+    if (other < 0) end_for_disk();
     return syscall(SYS_unlinkat, AT_FDCWD, name, 0), replace_descriptor(file, other), 1;
 }
 
