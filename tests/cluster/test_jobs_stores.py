@@ -38,26 +38,21 @@ def test_each_job_has_its_own_store_beside_a_tied_plugin(fleet):
     assert found == SERVERS
 
 
-@pytest.mark.parametrize(
-    "module",
-    [
-        "fsspec",
-        pytest.param(
-            "numba",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=RuntimeError,
-                reason="journal/bugs/tied-plugin-refuses-a-second-job.md",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("module", ["fsspec", "numba"])
 def test_a_job_that_imported_a_library_leaves_a_tied_worker_to_the_next(fleet, module):
     client = tied_client(fleet)
     with client.job_environment({"STAGE": "a"}):
         client.submit(exec, f"import {module}", {}).result()
     with client.job_environment({"STAGE": "b"}):
         assert client.submit(os.getenv, "STAGE").result() == "b"
+
+
+def test_a_variable_that_a_library_has_used_is_named_with_the_plugin(fleet):
+    client = tied_client(fleet)
+    with client.job_environment({"NUMBA_OPT": "1"}):
+        client.submit(exec, "import numba", {}).result()
+    with pytest.raises(RuntimeError, match=r"numba.* NUMBA_OPT .*scope of Audit"):
+        client.submit(int).result()
 
 
 def test_a_job_names_its_store_with_fsspecs_own_variable(fleet):

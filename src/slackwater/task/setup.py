@@ -14,7 +14,7 @@ from typing import Any
 
 from slackwater import program
 from slackwater.protocol.base import Cause, Failure
-from slackwater.protocol.plugins import LARGE_SET_UP, PLUGIN_SUFFIX, Applied
+from slackwater.protocol.plugins import LARGE_SET_UP, PLUGIN_SUFFIX, Applied, plugin_name
 from slackwater.protocol.slots import Context, Identity, Prepared, Raised, Result
 from slackwater.serialization import deserialize, pack_exception, unpack_exception
 from slackwater.system.imports import after_import
@@ -50,6 +50,10 @@ _MISSED = (
 _CLASH = (
     "it takes a result that can't be pickled, and in the process that keeps it, the installed "
     "module {} has read another job's {} on import. Make that result once for each set of variables"
+)
+_TIED_CLASH = (
+    "a plugin with no scope has all tasks share one process, where the installed module {} has "
+    "read another job's {} on import. Declare the scope of {}"
 )
 _REPLACING = (
     "your upload would replace the installed module {0} in the process that every user's tasks "
@@ -109,7 +113,11 @@ class SetUp:
             self.variables.lift()
             outdated = self.variables.outdated_by(kit)
         installed = (each for each in outdated.items() if not self.code.has(each[0]))
-        self._clash = next((_CLASH.format(*each) for each in installed), "")
+        clash, tied = (
+            _TIED_CLASH if context.is_home else _CLASH,
+            map(plugin_name, self.plugins.tied),
+        )
+        self._clash = next((clash.format(*each, ", ".join(tied)) for each in installed), "")
         self._hidden, _refusal = [], ""
         if self.plugins.serves_tasks:
             self.code.use(context.code, for_task=True, afresh=bool(outdated))

@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import os
+import sys
 import time
+from collections.abc import ItemsView
 from contextlib import ExitStack, suppress
 from typing import ClassVar
 
@@ -11,6 +13,10 @@ from slackwater.protocol.kits import KIT_VARIABLE, Kit
 from slackwater.system import library_options
 from slackwater.task.process import credentials
 from slackwater.task.process.imports import being_imported, is_library
+
+# These go through all of `os.environ` as they are imported, and use only names with this prefix.
+# Any other module that does so may have used any.
+_PREFIXES = {"numba.core.config": "NUMBA_", "tqdm.std": "TQDM_"}
 
 
 class _Noting(os._Environ):  # type: ignore[type-arg]
@@ -25,7 +31,9 @@ class _Noting(os._Environ):  # type: ignore[type-arg]
             return (value := str(super().__getitem__(name)))
         finally:
             if name in self.names and (module := next(being_imported(), "")):
-                self.reads[module, name] = value
+                is_in_pass = sys._getframe(1).f_code is ItemsView.__iter__.__code__
+                if not is_in_pass or name.startswith(_PREFIXES.get(module, "")):
+                    self.reads[module, name] = value
 
 
 class Variables:
