@@ -40,12 +40,12 @@ The cost is the slots. `benchmarks/plugin_scopes.py` has a model of 400 MiB, one
 So `register_plugin` logs how to get them back. Other costs:
 
 - Large shared inputs are loaded for each task, since a process that keeps one must be free to end.
-- A task that waits for its child can't lend its process. The child goes to another worker, or fails by name.
+- The child of a task that waits goes to another worker. If all have refused it, it is [its parent's guest](guests.md).
 - `client.run` [waits for the running task](bugs/tied-plugin-holds-up-a-call.md).
 - If the parent dies, a fork of the template can't take its place: it would lack the threads, and hold rows that may have
   been saved since. So the worker's set-up starts afresh, as under Dask's nanny.
 
-Running a second task or a call on another thread there, as Dask does, was weighed and not built. The gate's page, the mark
+Running any second task or a call on another thread there, as Dask does, was weighed and not built. The gate's page, the mark
 of effects, the map of inputs, the console and the clean-up after a task all belong to one task at a time. A call's log
 handlers would go as the task beside it ended, and a child's writes would mark its parent. So a call that has waited for
 30 s raises, which also fails one that was only behind a long task.
@@ -252,7 +252,7 @@ The first row that applies decides.
 | While a plugin is tied | Result |
 |---|---|
 | `client.run`, registering or unregistering | It waits for the running task, and raises `LimitExceeded` after 30 s |
-| A task waits for its children, or for a lock, a queue or an event | After a few seconds, queued tasks go to other workers. If none runs them within `full_timeout`, they fail with `ClusterFull` |
+| A task waits for its children, or for a lock, a queue or an event | After a few seconds, queued tasks go to other workers. If none takes them, its descendants run as its [guests](guests.md). Others fail with `ClusterFull` after `full_timeout` |
 | Tasks must run at once, as a gang's ranks do | Each needs a worker of its own |
 | Tasks take a large [shared input](../docs/guides/shared-data.md) | Each loads it |
 | A task changes a setting, such as an option of pandas | Other clients' tasks see that |

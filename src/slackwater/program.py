@@ -187,6 +187,10 @@ class Step:
         use_numexpr(self.numexpr)
         return evaluate(self._expression, carried, values)
 
+    def evaluate(self, carried: Any, values: Mapping[int, Any]) -> Any:
+        """As `run`, but beside another task's step, which stays the process's current one."""
+        return evaluate(self._expression, carried, values)
+
 
 class _Filling(pickle.Unpickler):
     def __init__(self, template: bytes, row: Iterable[Any]) -> None:

@@ -151,9 +151,6 @@ def test_the_child_of_a_waiting_task_runs_on_another_worker(fleet):
     assert noted(fleet.folder, "rows") == ["child"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ClusterError, reason="journal/bugs/tied-plugin-fails-nested-tasks.md"
-)
 def test_a_child_runs_though_every_worker_has_a_waiting_parent(fleet):
     client = fleet.start(1, "--full-timeout=1", slots=2)
     client.register_plugin(Rows(fleet.folder, scope=None))
@@ -162,20 +159,17 @@ def test_a_child_runs_though_every_worker_has_a_waiting_parent(fleet):
     assert noted(fleet.folder, "rows") == ["child"]
 
 
-@pytest.mark.parametrize("is_child", [True, False])
-def test_a_task_that_only_a_waiting_ones_process_could_run_fails(fleet, is_child):
+def test_a_task_that_is_no_child_of_the_waiting_one_fails(fleet):
     fleet.scheduler("--full-timeout=1")
     fleet.worker("w0", slots=2)
     client = fleet.client()
     client.register_plugin(Rows(fleet.folder, scope=None))
-    if not is_child:
-        waiting = client.submit(lambda: (Event("begun").set(), Event("go").wait()))
-        Event("begun", client).wait(60)
+    waiting = client.submit(lambda: (Event("begun").set(), Event("go").wait()))
+    Event("begun", client).wait(60)
     with pytest.raises(ClusterError, match=r"plugin rows.*scope"):
-        client.submit(parent if is_child else int).result(60)
-    if not is_child:
-        Event("go", client).set()
-        waiting.result(60)
+        client.submit(int).result(60)
+    Event("go", client).set()
+    waiting.result(60)
 
 
 @pytest.mark.xfail(

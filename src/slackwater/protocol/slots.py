@@ -104,6 +104,7 @@ class Execute(Message):
     fence: Fence = Fence.NONE  # as in Run
     equipment: Equipment | None = None  # unless it is ONE_SLOT
     submitted: float = 0.0  # on the monotonic clock
+    host: int = 0  # the task whose guest it is: see `task.guests`
 
 
 class Take(Message):

@@ -66,6 +66,8 @@ class Run(Message):
     fence: Fence = Fence.NONE
     progress: bytes = b""  # from the Done of its first run
     is_optional: bool = False  # a spare run, or an input for those. For whoever reads the wire
+    elders: tuple[int, ...] = ()  # whose guest it may be: see `task.guests`
+    host: int = 0  # one of those, once the worker has chosen
 
 
 class Recall(Message):
@@ -169,6 +171,7 @@ class Erred(Message):
     outgrown: Outgrown | None = None
     wrote: bytes = b""  # as in Done
     is_cut_off: bool = False  # it could not reach an object store, and has changed nothing else
+    lacks_home: bool = False  # it was refused unbegun, and must run in a tied plugin's process
 
 
 class Returned(Message):

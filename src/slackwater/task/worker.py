@@ -6,8 +6,9 @@ import contextlib
 import os
 import sys
 from collections.abc import Callable, Iterator
+from contextvars import ContextVar
 from types import SimpleNamespace
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Protocol
 
 import xxhash
 
@@ -48,7 +49,7 @@ class Worker:
         """The running task's key, as text."""
         if task is None:
             raise ValueError("no task is running")
-        return program.latest_step
+        return it.step if (it := guest.get()) else program.latest_step
 
     if not TYPE_CHECKING:
 
@@ -132,6 +133,7 @@ class Task:
         self.taken: set[int] = set()  # its inputs that stay in this process, once they are loaded
         self.has_elders = False  # see Execute
         self.is_tied = False  # it runs in the one process that a tied plugin gives all tasks
+        self.at_access: Callable[[], object] | None = None  # from when it may have children
         self.access: Access | None = None
         self.at_end: list[Callable[[], object]] = []
         self.let_go: Callable[[], object] | None = None  # of its inputs, once it has loaded all
@@ -155,6 +157,8 @@ class Task:
                 answer = self._link.exchange(NeedAccess())
                 assert isinstance(answer, Access)
                 self.access = answer
+                if self.at_access:
+                    self.at_access()
             return self.access
 
     def borrow_disk(self, size: int) -> None:
@@ -204,13 +208,26 @@ class Task:
             _forget_task()
 
 
+class Guest(Protocol):
+    """Stands for the task in a thread that runs another's steps: see `guests`."""
+
+    key: int
+    depth: int
+    step: str
+    has_seceded: bool
+
+    def count_waiters(self, seceded: int, blocked: int = 0) -> None: ...
+
+    def declare_intent(self, target: str, digest: int) -> bool: ...
+
+
 class seceded(contextlib.AbstractContextManager[None]):
     """Gives the task's slot to others within the block. Outside a task it does nothing."""
 
     __slots__ = ("_task",)
 
     def __init__(self, needed: bool = True) -> None:
-        self._task = task if needed else None
+        self._task = guest.get() or task if needed else None
 
     def __enter__(self) -> None:
         if self._task is not None:
@@ -225,9 +242,9 @@ class seceded(contextlib.AbstractContextManager[None]):
 def blocked() -> Iterator[None]:
     """Within the block a task keeps its slot, but waits for another, which may need its memory."""
     with contextlib.ExitStack() as stack:
-        if task is not None:
-            task.count_waiters(0, 1)
-            stack.callback(task.count_waiters, 0, -1)
+        if waiter := guest.get() or task:
+            waiter.count_waiters(0, 1)
+            stack.callback(waiter.count_waiters, 0, -1)
         yield
 
 
@@ -236,6 +253,7 @@ _WORTH_SHARING = ("slackwater.client", "distributed")  # every task that waits i
 folder = SimpleNamespace(path="")  # the local directory
 current: Worker | None = None  # set only in task processes
 task: Task | None = None
+guest: ContextVar[Guest | None] = ContextVar("guest", default=None)  # that this thread runs
 has_actor = False  # this process is an actor's, so nothing is tidied between its tasks
 actors_access: Access | None = None  # of the task that made it
 renew_client: Callable[[], object] | None = None  # once a task here has had a default client
@@ -269,18 +287,18 @@ def end_if_stopped() -> None:
 
 def secede() -> None:
     """Lets another task have this one's slot, until `rejoin`. Its memory still counts."""
-    if task is None:
+    if (waiter := guest.get() or task) is None:
         raise ValueError("secede can only be called in a task")
-    if not task.has_seceded:
-        task.has_seceded = True
-        task.count_waiters(1)
+    if not waiter.has_seceded:
+        waiter.has_seceded = True
+        waiter.count_waiters(1)
 
 
 def rejoin() -> None:
     """Takes a slot again at once. The worker starts no task while it has too many running."""
-    if task is not None and task.has_seceded:
-        task.has_seceded = False
-        task.count_waiters(-1)
+    if (waiter := guest.get() or task) and waiter.has_seceded:
+        waiter.has_seceded = False
+        waiter.count_waiters(-1)
 
 
 def get_worker() -> Worker:
@@ -297,7 +315,7 @@ def memory_limit() -> float:
 
 def let_go_of_inputs() -> None:
     """Frees the stored inputs now, if nothing refers to them and no later step needs them."""
-    if task is not None and task.let_go is not None:
+    if task is not None and task.let_go is not None and not guest.get():
         task.let_go()
 
 

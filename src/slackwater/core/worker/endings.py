@@ -402,6 +402,9 @@ class Endings:
         if failure.cause is Cause.NO_ROOM and not is_final:  # which is no outcome, but a refusal
             if task.has_begun:
                 self._warn(task, "may start again elsewhere, because its worker had no room")
+            else:
+                setup = self._slots.setup
+                report.lacks_home = setup.goes_home(task.run, setup.present_line(task.run.user))
         elif not task.run.sets_up:
             self._reports.add_error(report)
         self._outbox.append(report)

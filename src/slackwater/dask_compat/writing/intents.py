@@ -21,7 +21,8 @@ _GZIP, _GZIP_HEADER_BYTES = b"\x1f\x8b", 8  # its last four are the time of day
 
 def is_as_before(target: str, digest: int) -> bool:
     """Whether this is what the task first meant to put there. Waits for the scheduler's disk."""
-    return worker.task is None or worker.task.declare_intent(target, as_checksum(digest))
+    task = worker.guest.get() or worker.task
+    return task is None or task.declare_intent(target, as_checksum(digest))
 
 
 def _changed(target: str) -> RuntimeError:

@@ -13,6 +13,7 @@ from slackwater.core.scheduler.placement.tuning import HOT_USES
 from slackwater.core.scheduler.tasks.failures import Failures
 from slackwater.core.scheduler.tasks.forgetting import Forgetting
 from slackwater.core.scheduler.tasks.gangs import Gangs
+from slackwater.core.scheduler.tasks.guests import send_to_elder
 from slackwater.core.scheduler.tasks.lifecycle import Lifecycle
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
@@ -166,6 +167,8 @@ class Batches:
         if options.parent:
             self._cluster.offspring.setdefault(options.parent, {})[task] = None
             task.group.session.parent = session_of(options.parent)
+            if self._cluster.guests:
+                send_to_elder(self._cluster, task)
 
     def drop(self, batch: Batch) -> None:
         """Forgets what is left of a batch that the journal has deleted, while recovering."""

@@ -133,12 +133,17 @@ class Capacity:
         if worker.name in refusers and is_overdue:
             return False  # it keeps coming back, so the untried workers have no room either
         refusers.add(worker.name)
-        others = (w for w in candidates(self._cluster, task) if w.name not in refusers)
-        able = (w for w in others if w.worth_waiting_for and w.memory_limit >= worker.memory_limit)
-        if untried := list(islice(able, max(MOST_REFUSERS - len(refusers), 0))):
+        if untried := self.untried(task, worker):
             roomy = list(filter(self._is_roomy, untried))  # or it would tour the idle, full ones
             self._cluster.steered[task.key] = [each.name for each in roomy or untried]
         return bool(untried) or not is_overdue
+
+    def untried(self, task: Task, worker: Worker) -> list[Worker]:
+        """Those that may have room for a task, which this worker has refused."""
+        refusers = self._shortage(task.group).refusers | {worker.name}
+        others = (w for w in candidates(self._cluster, task) if w.name not in refusers)
+        able = (w for w in others if w.worth_waiting_for and w.memory_limit >= worker.memory_limit)
+        return list(islice(able, max(MOST_REFUSERS - len(refusers), 0)))
 
     def _is_roomy(self, worker: Worker) -> bool:
         """Less full than the cluster."""

@@ -17,6 +17,7 @@ from slackwater.core.scheduler.tasks.draws import Draws
 from slackwater.core.scheduler.tasks.exchanges import with_skew_named
 from slackwater.core.scheduler.tasks.gangs import Gangs
 from slackwater.core.scheduler.tasks.generations import Generations, made_from_current_inputs
+from slackwater.core.scheduler.tasks.guests import send_to_elder
 from slackwater.core.scheduler.tasks.inventories import Claims
 from slackwater.core.scheduler.tasks.keeping import Keeping
 from slackwater.core.scheduler.tasks.lifecycle import Lifecycle
@@ -277,6 +278,7 @@ class Outcomes:
                 self._second_runs.stopped(task, erred.failure)
             if erred.outgrown:
                 rooms.move(self._cluster, task, worker, erred.outgrown)
+            if erred.outgrown or (erred.lacks_home and self._becomes_guest(task, worker)):
                 if task.is_once:  # it has not begun
                     self._states.once.clear(task)
                 return self._lifecycle.requeue(task)
@@ -285,6 +287,9 @@ class Outcomes:
             if may_move and self.reroutes(task, worker, erred.failure):
                 return self._lifecycle.requeue(task)
             self._blame(task, worker, erred.failure, erred.had_effect)
+
+    def _becomes_guest(self, task: Task, worker: Worker) -> bool:
+        return send_to_elder(self._cluster, task, not self._capacity.untried(task, worker))
 
     def _blame(self, task: Task, worker: Worker, failure: Failure, is_final: bool = False) -> None:
         if self._second_runs.spares.abandons(task):

@@ -72,7 +72,7 @@ def run_of(
     if lingers and is_unusual and (task.made or task.is_writer):
         lingers = False
     user = group.session.principal
-    return Run(
+    run = Run(
         task.key,
         0 if options is None else options.priority,
         payload,
@@ -99,6 +99,9 @@ def run_of(
         cluster.now - task.batch.at,
         *(_particulars(task, cluster) if is_unusual else ()),
     )
+    if cluster.guests:
+        run.elders = cluster.guests.get(task.key, ())
+    return run
 
 
 def _is_single(result: Result) -> bool:

@@ -92,6 +92,8 @@ class Pool:
         if line.is_early and line.is_importing:  # it would import for itself
             return None
         line.is_early = False
+        if task.run.elders:
+            task.run.host = setup.host_of(task.run, line)
         if self.least_depth and task.run.depth < self.least_depth:
             return None
         if task.stored and (keeper := self.keeper_for(task)):

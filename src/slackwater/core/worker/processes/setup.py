@@ -97,7 +97,15 @@ class SetUp:
 
     def goes_home(self, run: Run, line: Line) -> bool:
         """Whether it must run in the line's base."""
-        return bool(line.tied) and _takes_part(run)
+        return bool(line.tied) and _takes_part(run) and not self.host_of(run, line)
+
+    def host_of(self, run: Run, line: Line) -> int:
+        """The task in the line's home, if this one may be its guest. Or else 0."""
+        home = line.base
+        if not (run.elders and home and home.task and (host := home.task.run).key in run.elders):
+            return 0
+        is_alike = not (run.fence or host.fence) and self._files.outfit_of(run) == home.outfit
+        return host.key if is_alike else 0
 
     def present_line(self, user: int) -> Line:
         return self._of_users.get(user, self.everyones)
@@ -155,7 +163,7 @@ class SetUp:
             )
         process.repeated_size = self._repeated_size(line)
         broken = line.broken
-        spared = everyones.tied + line.tied if run.depth == DRIVER_DEPTH else []
+        spared = everyones.tied + line.tied if run.depth == DRIVER_DEPTH or run.host else []
         return Context(
             common.identity,
             code,
@@ -363,5 +371,6 @@ class SetUp:
 
 
 def _takes_part(run: Run) -> bool:
-    """A script is a client, and a replay must leave a plugin as it was. So a copy does for them."""
-    return run.depth != DRIVER_DEPTH and run.fence not in REPLAYS
+    """A script is a client, and a replay must leave a plugin as it was. So a copy does for them.
+    A guest's own process runs none of its steps."""
+    return run.depth != DRIVER_DEPTH and run.fence not in REPLAYS and not run.host
