@@ -8,15 +8,24 @@ import pytest
 from dask.dataframe.dask_expr import _shuffle
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/ties-differ-after-csv-and-a-bag.md")
-def test_csv_that_went_through_a_bag_has_one_machines_divisions(default, tmp_path):
+def through_a_bag(rows):
+    return rows.to_bag().to_dataframe(meta=rows._meta)
+
+
+def through_an_array(rows):
+    return dd.from_dask_array(rows.to_dask_array(), columns=rows.columns)
+
+
+@pytest.mark.parametrize("route", [through_a_bag, through_an_array])
+@pytest.mark.parametrize("is_shuffled", [False, True])
+def test_divisions_are_one_machines(default, tmp_path, route, is_shuffled):
     for number, keys in enumerate(np.random.default_rng(0).random((16, 500))):
         pd.DataFrame({"k": keys, "x": number}).to_csv(tmp_path / f"{number}.csv", index=False)
 
     def divisions():
         _shuffle.divisions_lru.clear()
         rows = dd.read_csv(f"{tmp_path}/*.csv")
-        return rows.to_bag().to_dataframe(meta=rows._meta).set_index("k").divisions
+        return route(rows.shuffle("x") if is_shuffled else rows).set_index("k").divisions
 
     with dask.config.set({"scheduler": "sync", "dataframe.shuffle.method": "tasks"}):
         wanted = divisions()

@@ -16,15 +16,19 @@ from contextlib import suppress
 from copy import copy
 from functools import partial
 from operator import is_
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
 from dask._expr import Expr
+from dask.core import flatten
 from dask.delayed import Delayed
+from dask.highlevelgraph import HighLevelGraph
 from dask.task_spec import DataNode, Task
 from dask.tokenize import normalize_token, tokenize
 
 from slackwater.dask_compat.diverting import by_name, divert
+from slackwater.dask_compat.exchanges.switch import declaring, is_on
 from slackwater.dask_compat.names import (
     Abridged,
     Form,
@@ -34,7 +38,7 @@ from slackwater.dask_compat.names import (
     recording,
     unmarked,
 )
-from slackwater.dask_compat.twins import Builder, has_twin, twin_of
+from slackwater.dask_compat.twins import Builder, has_twin, stands_for, twin_of
 
 _TWIN = "slackwater_twin"  # the attribute of an expression that builds its twin's tasks
 _FRAME = "slackwater_frame"  # of a graph of delayed partitions: it gives their expression
@@ -136,11 +140,30 @@ def _calculate_divisions(original: Any, frame: Any, other: Any, *args: Any, **kw
 
 
 def _to_array(original: Any, expr: Any) -> Any:
-    return original(_with_one_machines_names(expr))
+    expr = _with_one_machines_names(expr)
+    return _with_twin(original(expr), expr)
 
 
 def _to_bag(original: Any, df: Any, *args: Any, **kwargs: Any) -> Any:
-    return original(type(df)(_with_one_machines_names(df.expr)), *args, **kwargs)
+    expr = _with_one_machines_names(df.expr)
+    return _with_twin(original(type(df)(expr), *args, **kwargs), expr)
+
+
+def _with_twin(made: Any, expr: Any) -> Any:
+    """An array or a bag has a copy of its frame's graph, and so of our tasks."""
+    if not is_on() or hasattr(made, "expr"):  # an array's expression has no layers
+        return made
+    name, layer = made.name, made.dask.layers[made.name]
+    last = {key: layer[key] for key in flatten(made.__dask_keys__())}
+    return stands_for(made, partial(_with_dasks_tasks, expr, name, last))
+
+
+def _with_dasks_tasks(expr: Any, name: str, last: dict[Any, Any]) -> Any:
+    with declaring():
+        lowered = expr.optimize()
+    with declaring(False):
+        tasks = last | lowered.__dask_graph__()
+    return SimpleNamespace(dask=HighLevelGraph.from_collections(name, tasks))
 
 
 def _to_delayed(original: Any, frame: Any, optimize_graph: bool = True) -> Any:
