@@ -60,3 +60,34 @@ def test_a_views_text_is_read_if_its_planner_cannot_be_asked(default, uri):
     rows = dd.read_sql_table("totals", uri, "id", npartitions=2, engine_kwargs={"echo": False})
     with pytest.raises(ValueError, match="you are reading"):
         rows.to_sql("orders", uri, if_exists="replace", compute=False)
+
+
+@pytest.fixture(scope="module")
+def with_functions():
+    with postgres() as blank:
+        uri = blank.format("owner")
+        execute(uri, "create table orders as select generate_series(1, 40) as id")
+        execute(uri, "create table other as select * from orders")
+        body = "language sql volatile as 'select * from orders'"
+        execute(uri, f"create function listed() returns setof orders {body}")
+        execute(uri, "create view whole as select * from listed()")
+        body = "begin if n <= 30 then return false; end if; return exists(select listed()); end"
+        execute(uri, f"create function known(n int) returns bool language plpgsql as '{body}'")
+        execute(uri, "create view late as select id, known(id) from other")
+        yield uri
+
+
+@pytest.mark.parametrize("view", ["whole", "late"])
+@pytest.mark.parametrize("engine", [None, {"isolation_level": "AUTOCOMMIT"}])
+def test_a_table_that_a_function_reads_is_not_emptied(default, with_functions, view, engine):
+    rows = dd.read_sql_table(view, with_functions, "id", npartitions=4, engine_kwargs=engine)
+    with pytest.raises(ValueError, match="you are reading"):
+        rows.to_sql("orders", with_functions, if_exists="replace", engine_kwargs=engine)
+    assert execute(with_functions, "select count(*) from orders") == [(40,)]
+
+
+def test_a_functions_rows_may_replace_another_table(default, with_functions):
+    rows = dd.read_sql_table("whole", with_functions, "id", npartitions=2)
+    for _ in range(2):  # so that it is there to be replaced
+        rows.to_sql("copy", with_functions, if_exists="replace")
+    assert execute(with_functions, "select count(*) from copy") == [(40,)]

@@ -1,11 +1,11 @@
-"""Says whether a query reads a table's rows, by its name or through views and partitions."""
+"""Says whether a query reads a table: by name, or through views, partitions and functions."""
 
 from __future__ import annotations
 
 import re
 import sqlite3
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import sqlalchemy as sa
@@ -14,6 +14,15 @@ from sqlalchemy.ext.compiler import compiles
 from slackwater.dask_compat.writing.inputs import Database
 
 Stored = set[tuple[str, str]]  # the tables that hold rows, each with its schema
+
+# A query can call none of a trigger's.
+_HAS_FUNCTIONS = """SELECT EXISTS (
+    SELECT FROM pg_proc
+    WHERE pronamespace::regnamespace::text NOT IN ('pg_catalog', 'information_schema')
+    AND prorettype::regtype::text NOT IN ('trigger', 'event_trigger'))"""
+_LOCKED = """SELECT nspname, relname
+    FROM pg_locks JOIN pg_class c ON c.oid = relation JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE pid = pg_backend_pid()"""
 
 
 class _Explain(sa.Executable, sa.ClauseElement):
@@ -37,13 +46,20 @@ def reads_table(
     with _connected(written) as link:
         if not sa.inspect(link).has_table(table, schema):
             return False
-        scanned = _PLANNERS.get(link.dialect.name) if read.options is not None else None
-        if scanned is None:
+        scanned = _PLANNERS.get(link.dialect.name)
+        if scanned is None or read.options is None:
             texts = {text for each in queries for text in _texts_in(each)}
-            return any(map(_word(table).search, _views_in(texts, sa.inspect(link))))
+            if any(map(_word(table).search, _views_in(texts, sa.inspect(link)))):
+                return True
+        if scanned is None:
+            return False
         own = scanned(link, sa.select(sa.text("*")).select_from(sa.table(table, schema=schema)))
-    with _connected(read) as link:
-        return any(own & scanned(link, each) for each in queries)
+    # The writer's connection stands in for one that is out of sight, but may not know its names.
+    source, errors = (written, [sa.exc.DBAPIError]) if read.options is None else (read, [])
+    with _connected(source) as link, suppress(*errors):
+        is_planned = any(own & scanned(link, each) for each in queries)
+        return is_planned or bool(own & _read_by_functions(link, queries))
+    return False
 
 
 @contextmanager
@@ -61,6 +77,20 @@ def _scanned_by_postgres(link: Any, query: Any) -> Stored:
     for step in (steps := [each["Plan"] for each in plans]):  # grows as we go
         steps += step.get("Plans", ())
     return {(each["Schema"], each["Relation Name"]) for each in steps if "Relation Name" in each}
+
+
+def _read_by_functions(link: Any, queries: list[Any]) -> Stored:
+    """No plan shows that, so the server runs the queries, and keeps a lock on all that they read.
+
+    It sends no rows, and the transaction is taken back."""
+    if link.dialect.name != "postgresql" or not link.exec_driver_sql(_HAS_FUNCTIONS).scalar():
+        return set()
+    link.rollback()
+    link.execution_options(isolation_level="READ COMMITTED")  # in place of AUTOCOMMIT
+    link.exec_driver_sql("SET LOCAL max_parallel_workers_per_gather = 0")  # they lock on their own
+    for each in queries:
+        link.execute(_Explain("(ANALYZE, TIMING OFF)", each)).close()
+    return set(map(tuple, link.exec_driver_sql(_LOCKED)))
 
 
 def _scanned_by_sqlite(link: Any, query: Any) -> Stored:
