@@ -14,6 +14,7 @@ import pandas as pd
 import pyarrow as pa
 from pandas.api.types import is_object_dtype
 
+from slackwater.exchange.columns import same_dtype
 from slackwater.exchange.native import call
 
 EXACT_IN_A_FLOAT = 2**53
@@ -148,6 +149,26 @@ def are_rounded(parts: Iterable[Any]) -> bool:
         has_null |= part.hasnans
         has_large |= bool(part.count()) and max(-part.min(), part.max()) >= EXACT_IN_A_FLOAT
     return has_null and has_large
+
+
+def can_be_cast(one: Any, other: Any, is_blended: bool) -> bool:
+    """Whether a slice's keys match as the whole's do, and are the whole's once they have its type.
+
+    The merged column `is_blended` if it may have keys from both sides.
+    """
+    if same_dtype(one.dtype, other.dtype):
+        return True
+    pair = [getattr(each.dtype, "categories", each) for each in (one, other)]
+    kinds = {each.dtype.kind for each in pair}
+    if kinds == {"i", "u"} or ("f" in kinds and len(kinds) > 1):  # integers are taken as floats
+        has_short = any(each.dtype.kind == "f" and each.dtype.itemsize < 8 for each in pair)
+        most = 2**24 if has_short else 2**53
+        integers = (each.dropna() for each in pair if each.dtype.kind in "iu")
+        if any(len(each) and max(-int(each.min()), int(each.max())) >= most for each in integers):
+            return False
+    kinds = {one.dtype.kind, other.dtype.kind}
+    are_texts = all(isinstance(each.dtype, pd.StringDtype) for each in (one, other))
+    return not is_blended or are_texts or kinds <= set("iuf") or kinds in ({"M"}, {"m"})
 
 
 def is_arrow_text(values: Any) -> bool:

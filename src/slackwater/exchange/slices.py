@@ -6,6 +6,7 @@ The larger output stays in its gathered section, and only a slice of it is a fra
 from __future__ import annotations
 
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from datetime import date
 from functools import cached_property, partial
@@ -18,7 +19,8 @@ import pandas as pd
 from slackwater.exchange import frames, sharing
 from slackwater.exchange.columns import has_negative_zero, is_inferred, same_dtype
 from slackwater.exchange.dictionaries import Dictionaries
-from slackwater.exchange.keys import are_rounded
+from slackwater.exchange.index import Index
+from slackwater.exchange.keys import UnlikeKeysError, are_rounded, can_be_cast, keys_of
 from slackwater.exchange.notes import is_spaced, unspaced
 from slackwater.exchange.pieces import Pieces, runs_of_pieces
 from slackwater.exchange.rows import Numbers, spans_of
@@ -282,7 +284,7 @@ class Slicing:
         ours = self._keys(firsts := self._firsts(firsts), self.large)
         on_index = map(self._is_on_index, self._pair(first, self.other), (LEFT, RIGHT))
         is_blended = self.how in ("right", "outer") or any(on_index)
-        if not all(_can_be_cast(ours[at], theirs[at], is_blended) for at in ours):
+        if not all(can_be_cast(ours[at], theirs[at], is_blended) for at in ours):
             raise CannotSliceError
         return self._pair(firsts, self.other)
 
@@ -336,13 +338,16 @@ class Slicing:
         if keys[0].is_unique if keys.shape[1] == 1 else not keys.duplicated().any():
             return keys, np.ones(1, np.intp)
         distinct = keys.drop_duplicates()
-        return distinct, np.append(np.bincount(_numbers_in(distinct, keys)), 1)
+        return distinct, np.append(np.bincount(_finder(distinct)(keys)), 1)
+
+    @cached_property
+    def _places_in_other(self) -> Callable[[Any], Numbers]:
+        return _finder(self._repeats[0])
 
     def _matches(self, frame: Any) -> Numbers:
-        distinct, counts = self._repeats
-        if len(counts) == 1:
+        if len(counts := self._repeats[1]) == 1:
             return np.ones(len(frame), np.intp)
-        return counts[_numbers_in(distinct, self._keys(frame, self.large))]
+        return counts[self._places_in_other(self._keys(frame, self.large))]
 
     def _cut(self, frame: Any, is_repeated: bool = True) -> Iterator[Any]:
         """One piece may have too many rows, or rows that match too many."""
@@ -375,17 +380,24 @@ class Slicing:
             return frame
         return frame[_numbers_in(keys.drop_duplicates(), self._keys(frame, LEFT)) >= 0]
 
+    def _useful_keys(self) -> Any:
+        """Distinct ones. Only an outer merge needs all of the large side's, which may not fit."""
+        types = self.key_types()
+        if self.how != "outer" and all(map(same_dtype, types, types[len(types) // 2 :])):
+            return self._repeats[0]
+        each_slices = (self._keys(each, self.large).drop_duplicates() for each in self.slices())
+        return pd.concat(each_slices).drop_duplicates()
+
     def _led_by_other(self) -> Iterator[Pair]:
         """Merges the other side with the large one's distinct keys, which shows the order.
 
         Each step of that order needs a pass over the slices, to pick out its keys' rows.
         """
-        each_slices = (self._keys(each, self.large).drop_duplicates() for each in self.slices())
-        distinct = pd.concat(each_slices).drop_duplicates()
-        codes = [_numbers_in(distinct, self._keys(each, self.large)) for each in self.slices()]
-        counts = sum(np.bincount(each, minlength=len(distinct)) for each in codes)
+        distinct = self._useful_keys()
+        codes = list(map(_finder(distinct), (self._keys(e, self.large) for e in self.slices())))
+        counts = sum(np.bincount(each[each >= 0], minlength=len(distinct)) for each in codes)
         others = self._keys(self.other, 1 - self.large).assign(row=np.arange(len(self.other)))
-        left, right = self._pair(distinct.assign(key=np.arange(len(distinct))), others)
+        left, right = self._pair(distinct.assign(key=np.arange(len(distinct)))[counts > 0], others)
         order = left.merge(right, self.how, on=list(distinct.columns))
         keys, rows = (order[name].fillna(-1).to_numpy(np.int64) for name in ("key", "row"))
         if not len(order):
@@ -400,7 +412,7 @@ class Slicing:
             step = slice(bounds[start], bounds[stop])
             other = self.other.iloc[np.unique(rows[step][rows[step] >= 0])]
             picked = (
-                frame[np.isin(each, keys[step])]
+                frame[np.isin(each, keys[step]) & (each >= 0)]
                 for frame, each in zip(self.slices(), codes, strict=True)
             )
             if sizes[start] > self.rows and keys[step][0] >= 0:  # one key, and so in order
@@ -432,26 +444,6 @@ def _level_types(index: Any) -> list[Any]:
     return [index.get_level_values(at).dtype for at in range(index.nlevels)]
 
 
-def _can_be_cast(one: Any, other: Any, is_blended: bool) -> bool:
-    """Whether a slice's keys match as the whole's do, and are the whole's once they have its type.
-
-    The merged column `is_blended` if it may have keys from both sides.
-    """
-    if same_dtype(one.dtype, other.dtype):
-        return True
-    pair = [getattr(each.dtype, "categories", each) for each in (one, other)]
-    kinds = {each.dtype.kind for each in pair}
-    if kinds == {"i", "u"} or ("f" in kinds and len(kinds) > 1):  # integers are taken as floats
-        has_short = any(each.dtype.kind == "f" and each.dtype.itemsize < 8 for each in pair)
-        most = 2**24 if has_short else 2**53
-        integers = (each.dropna() for each in pair if each.dtype.kind in "iu")
-        if any(len(each) and max(-int(each.min()), int(each.max())) >= most for each in integers):
-            return False
-    kinds = {one.dtype.kind, other.dtype.kind}
-    are_texts = all(isinstance(each.dtype, pd.StringDtype) for each in (one, other))
-    return not is_blended or are_texts or kinds <= set("iuf") or kinds in ({"M"}, {"m"})
-
-
 def _numbers_in(distinct: Any, keys: Any) -> Numbers:
     """Each row's place among the distinct keys, as a merge matches them; -1 if it has none."""
     numbered = distinct.assign(place=np.arange(len(distinct)))
@@ -460,6 +452,21 @@ def _numbers_in(distinct: Any, keys: Any) -> Numbers:
         raise CannotSliceError
     numbers: Numbers = places.fillna(-1).to_numpy(np.int32)
     return numbers
+
+
+def _finder(distinct: Any) -> Callable[[Any], Numbers]:
+    """`_numbers_in`, for many slices. pandas would hash the distinct keys again for each."""
+    index = None
+    with suppress(UnlikeKeysError):
+        index = Index.of(keys_of(distinct, list(distinct.columns)))
+
+    def find(keys: Any) -> Any:
+        if index and index.most_matches == 1:
+            with suppress(UnlikeKeysError):
+                return index.groups(keys_of(keys, list(keys.columns))).astype(np.int32)
+        return _numbers_in(distinct, keys)
+
+    return find
 
 
 def runs_within(sizes: Numbers, most: int) -> Iterator[tuple[int, int]]:
