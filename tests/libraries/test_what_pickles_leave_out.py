@@ -1,0 +1,39 @@
+"""One machine passes a result on as it is, with what its pickle lacks."""
+
+import dask
+import dask.dataframe as dd
+import pandas as pd
+import pytest
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/cut-chain-pickles-what-was-passed-on.md")
+def test_a_chain_with_two_tables_keeps_a_field_that_is_not_pickled(default):
+    class Rows:
+        field = None
+
+        def __getstate__(self):
+            return {}
+
+    def made():
+        rows = Rows()
+        rows.field = 1
+        return rows
+
+    chains = [dask.delayed(made)() for _ in range(20)]
+    for size in 8, 9:
+        table = dask.delayed(list)(range(size))
+        chains = [dask.delayed(lambda rows, _: rows)(each, table) for each in chains]
+    assert dask.compute(*(each.field for each in chains)) == (1,) * 20
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/persisted-categories-are-smaller.md")
+def test_persisted_categories_have_one_machines_size(default, tmp_path):
+    pd.DataFrame({"c": pd.Categorical([*"cab"], [*"cab"])}).to_parquet(tmp_path / "0.parquet")
+
+    def sizes():
+        rows = dd.read_parquet(tmp_path).persist()
+        return rows.memory_usage_per_partition(deep=True).compute().tolist()
+
+    with dask.config.set(scheduler="sync"):
+        wanted = sizes()
+    assert sizes() == wanted
