@@ -22,11 +22,6 @@ def _function(name: str) -> Any:
 def _plain(name: str) -> Any:
     from slackwater.exchange.plain import LOOPS
 
-    if name not in LOOPS:
-        raise NotImplementedError(
-            "this dataframe was planned for the cluster, and only on Linux can a local scheduler "
-            "compute it. Make it within `with dask.config.set(scheduler=...)`"
-        )
     return LOOPS[name]
 
 

@@ -1,11 +1,7 @@
-"""The loops of system/native/exchange/rows.c that move arrays and bags, for a client off Linux.
-
-Only a local scheduler runs them. Each takes what `native.call` is given for its namesake.
-"""
+"""As rows.c."""
 
 from __future__ import annotations
 
-import ctypes
 import struct
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
@@ -13,27 +9,20 @@ from typing import Any
 import numpy as np
 
 from slackwater.exchange.blocks import FRAME
+from slackwater.exchange.plain.memory import WORD, bytes_at, items_at
 
 _HEADER = struct.Struct("=3q")  # a piece's source, rows and number of buffers
-_WORD = 8
-
-
-def _memory(base: Any, start: Any, length: Any) -> Any:
-    """`base` is an array, or an address."""
-    address = (base.ctypes.data if isinstance(base, np.ndarray) else base) + int(start)
-    memory: Any = (ctypes.c_char * int(length)).from_address(address)
-    return np.frombuffer(memory, np.uint8)
 
 
 def _scatter(sections: Any, cursors: Any, rows: Iterable[Any]) -> None:
     for section, row in zip(sections.tolist(), rows, strict=True):
-        _memory(0, cursors[section], row.size).reshape(row.shape)[...] = row
+        bytes_at(0, cursors[section], row.size).reshape(row.shape)[...] = row
         cursors[section] += row.size
 
 
 def _boxes(array: Any, corners: Any, shapes: Any, strides: Any, _: int) -> Iterator[Any]:
     for corner, shape in zip(corners, shapes, strict=True):
-        yield np.lib.stride_tricks.as_strided(_memory(array, corner, 1), shape, strides)
+        yield np.lib.stride_tricks.as_strided(bytes_at(array, corner, 1), shape, strides)
 
 
 def tally(_: int, sections: Any, lengths: Any, sums: Any) -> None:
@@ -41,11 +30,11 @@ def tally(_: int, sections: Any, lengths: Any, sums: Any) -> None:
 
 
 def scatter_fixed(count: int, sections: Any, cursors: Any, base: Any, step: int, size: int) -> None:
-    _scatter(sections, cursors, (_memory(base, row * step, size) for row in range(count)))
+    _scatter(sections, cursors, (bytes_at(base, row * step, size) for row in range(count)))
 
 
 def scatter_spans(count: int, sections: Any, cursors: Any, base: Any, *spans: Any) -> None:
-    _scatter(sections, cursors, map(_memory, [base] * count, *spans))
+    _scatter(sections, cursors, map(bytes_at, [base] * count, *spans))
 
 
 def scatter_boxes(_: int, sections: Any, cursors: Any, *boxes: Any) -> None:
@@ -54,13 +43,13 @@ def scatter_boxes(_: int, sections: Any, cursors: Any, *boxes: Any) -> None:
 
 def fill_boxes(_: int, base: Any, starts: Any, *boxes: Any) -> None:
     for start, box in zip(starts, _boxes(*boxes), strict=True):
-        box[...] = _memory(base, start, box.size).reshape(box.shape)
+        box[...] = bytes_at(base, start, box.size).reshape(box.shape)
 
 
 def join_spans(count: int, whole: Any, base: Any, starts: Any, lengths: Any) -> None:
     if count:
-        parts = list(map(_memory, [base] * count, starts, lengths))
-        np.concatenate(parts, out=_memory(whole, 0, whole.nbytes))
+        parts = list(map(bytes_at, [base] * count, starts, lengths))
+        np.concatenate(parts, out=bytes_at(whole, 0, whole.nbytes))
 
 
 def list_pieces(data: Any, size: int, starts: Any, sources: Any) -> int:
@@ -73,7 +62,7 @@ def list_pieces(data: Any, size: int, starts: Any, sources: Any) -> int:
             if isinstance(starts, np.ndarray):
                 starts[count], sources[count] = at, source
             lengths = struct.unpack_from(f"={buffers}q", data, at + _HEADER.size)
-            at, count = at + _HEADER.size + _WORD * buffers + sum(lengths), count + 1
+            at, count = at + _HEADER.size + WORD * buffers + sum(lengths), count + 1
     return count
 
 
@@ -83,14 +72,28 @@ def count_alike(count: int, data: Any, starts: Any) -> int:
         return (
             buffers,
             kinds,
-            data[start + _HEADER.size + _WORD * buffers :][: kinds + layout].tobytes(),
+            data[start + _HEADER.size + WORD * buffers :][: kinds + layout].tobytes(),
         )
 
     first = form(starts[0])
     return next((at for at in range(1, count) if form(starts[at]) != first), count)
 
 
-_MOVING = tally, scatter_fixed, scatter_spans, scatter_boxes, fill_boxes, join_spans
-LOOPS: dict[str, Callable[..., int | None]] = {
-    each.__name__: each for each in (*_MOVING, list_pieces, count_alike)
-}
+def narrowest(count: int, source: Any, stride: int) -> int:
+    words = items_at(source, count, stride=stride)
+    return int(np.bitwise_or.reduce(words ^ words >> 63)).bit_length() // 8 + 1
+
+
+def join_words(_: int, to: Any, base: Any, starts: Any, lengths: Any, rows: Any) -> None:
+    pieces = np.split(items_at(to, rows.sum()), np.cumsum(rows)[:-1])
+    for piece, start, length in zip(pieces, starts, lengths, strict=False):
+        if len(piece):
+            narrow = bytes_at(base, start, length).reshape(len(piece), -1)
+            unused = WORD - narrow.shape[1]
+            piece[:] = np.pad(narrow, [(0, 0), (unused, 0)]).view(np.int64)[:, 0] >> 8 * unused
+
+
+LOOPS: list[Callable[..., int | None]] = [
+    *(tally, scatter_fixed, scatter_spans, scatter_boxes, fill_boxes, join_spans),
+    *(list_pieces, count_alike, narrowest, join_words),
+]
