@@ -36,5 +36,7 @@ same variables and packages. Otherwise the task fails as before, and the error n
   1,000 empty guests 25 s, on a busy machine with the cluster's start. Inputs and results are copied twice more.
 - A guest can't take or return what can't be pickled.
 - A thread can't be stopped, so a cancelled guest runs on, as on Dask.
+- A cancelled host keeps its process for up to 60 s, as any task there does. If it is waiting for guests, and no other worker
+  is free, a later task fails after `full_timeout`.
 - A host that ends waits up to 30 s for guests that have begun. They then fail, and the error names the cause.
 - What a guest prints is shown as its host's. Threads that it starts count as its host's.
