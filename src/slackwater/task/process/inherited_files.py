@@ -41,6 +41,7 @@ _gate, _libc = ctypes.PyDLL(None), ctypes.CDLL(None, use_errno=True)
 _streams: list[weakref.ref[Any]] = []  # that set-up left open to write, the outermost first
 _exclusive: list[weakref.ref[Any]] = []  # those that only one process can add to
 _bare: set[int] = set()  # the descriptors that have no stream, unless it is one of libc's
+_databases: set[str] = set()  # the paths of SQLite's, where an empty one may be among them
 _barred: set[str] = set()  # the paths that this process has lost the right to write
 
 
@@ -50,12 +51,15 @@ def note_streams() -> None:
     _streams.clear()
     _exclusive.clear()
     _bare.clear()
+    _databases.clear()
     if not written:
         return
     hdf5.flush_all()
     gc.unfreeze()
     found = [each for each in gc.get_objects() if _is_stream(type(each))]
     held = _held_by_native_code(found)
+    if not all(each.st_size for each in written.values()):
+        _databases.update(_open_databases())
     gc.freeze()
     for stream in sorted(found, key=lambda each: type(each) is not io.TextIOWrapper):
         with contextlib.suppress(OSError, ValueError):  # it is closed, or has no descriptor
@@ -180,7 +184,17 @@ def _is_database(descriptor: int) -> bool:
     with contextlib.suppress(OSError):
         if os.pread(descriptor, 16, 0) == b"SQLite format 3\0":
             return True
-    return _path(descriptor).endswith(("-wal", "-shm", "-journal"))
+    return (path := _path(descriptor)) in _databases or path.endswith(("-wal", "-shm", "-journal"))
+
+
+def _open_databases() -> Iterator[str]:
+    """A new one has no header until its first write, so its connection must say what it is."""
+    if sqlite := sys.modules.get("_sqlite3"):
+        for each in [e for e in gc.get_objects() if issubclass(type(e), sqlite.Connection)]:
+            with contextlib.suppress(sqlite.Error):  # it is closed, or another thread's
+                cursor = sqlite.Cursor(each)
+                rows = cursor.execute("pragma database_list").fetchall()
+                yield from (os.path.realpath(os.fsdecode(row[2])) for row in rows if row[2])
 
 
 def _holds_flock(descriptor: int) -> bool:
