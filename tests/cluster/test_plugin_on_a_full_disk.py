@@ -2,7 +2,9 @@
 
 import os
 
-from slackwater import WorkerPlugin
+import pytest
+
+from slackwater import ClusterFull, WorkerPlugin
 from tests.deploy.processes import eventually
 
 NO_ROOM = """
@@ -14,6 +16,13 @@ def mkdir(path, *more, real=os.mkdir, **options):
     real(path, *more, **options)
 
 os.mkdir = mkdir
+"""
+IMPATIENT = """
+import sys
+
+if "--name=w0" in sys.argv:
+    from slackwater.core.worker import files
+    files.STORING_SECONDS = 0.5
 """
 
 
@@ -34,3 +43,13 @@ def test_a_task_leaves_a_worker_whose_disk_refuses_its_plugin(fleet):
     stage = client.submit(os.getenv, "STAGE", workers=["full"], allow_other_workers=True)
     assert stage.result(120) == "test"
     eventually(lambda: "can't be stored: [Errno 28]" in str(fleet.status()))
+
+
+def test_one_that_no_disk_takes_is_withdrawn(fleet):
+    (site := fleet.folder / "site").mkdir()
+    (site / "sitecustomize.py").write_text(IMPATIENT)
+    fleet.environment["PYTHONPATH"] += os.pathsep + str(site)
+    client = fleet.start(1)
+    with pytest.raises(ClusterFull, match="File name too long"):
+        client.register_plugin(WorkerPlugin(), name="x" * 300)
+    assert client.submit(abs, -1).result(60) == 1

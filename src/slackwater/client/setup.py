@@ -188,6 +188,8 @@ class SettingUp(Operations):
         for error in errors.values():
             is_refused = isinstance(error, EnvironmentMismatch) and function is _CHECK_PLUGIN
             is_refused |= isinstance(error, LimitExceeded)
+            is_nowhere = function is _CHECK_PLUGIN and len(errors) == len(outcomes)
+            is_refused |= is_nowhere and isinstance(error, ClusterFull)
             if is_refused or not isinstance(error, ClusterError):
                 raise error
             if isinstance(error, ClusterFull):  # it runs no task until it has the plugin
