@@ -36,10 +36,14 @@ def folder(tmp_path):
     pd.DataFrame(FRAME).to_parquet(tmp_path / "old.parquet")
     with closing(sqlite3.connect(tmp_path / "old.db")) as database:
         database.execute("create table t (a)")
-    changed = max(each.stat().st_ctime_ns for each in tmp_path.iterdir())
+    return aged(tmp_path)
+
+
+def aged(folder):
+    changed = max(each.stat().st_ctime_ns for each in folder.iterdir())
     while time.clock_gettime_ns(FILES_CLOCK) <= changed:  # or a task would seem to have done that
         os.sched_yield()
-    return tmp_path
+    return folder
 
 
 def had_effect(worker, function, *arguments):
@@ -82,6 +86,11 @@ def use_temporary_files(_):
             file.write(b"x")
 
 
+def use_passing_folders(folder):
+    os.makedirs(folder / "new" / "inner")
+    os.removedirs(folder / "new" / "inner")  # which also tries `folder`
+
+
 def use_local_directory(_):
     with open(path := os.path.join(get_worker().local_directory, "file"), "w") as file:
         file.write("x")
@@ -118,9 +127,31 @@ WITHOUT = {
     "sqlite": lambda folder: query(folder, "select * from t"),
     "device": lambda _: open(os.devnull, "w").close(),
     "temporary": use_temporary_files,
+    "passing folders": use_passing_folders,
+    "existing folder": lambda folder: os.makedirs(folder, exist_ok=True),
     "local": use_local_directory,
     "import": import_first,
 }
+
+
+def test_one_that_removes_an_older_folder_is_marked(worker, tmp_path):
+    (tmp_path / "empty").mkdir()
+    assert had_effect(worker, os.rmdir, aged(tmp_path) / "empty")
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/second-run-repeats-a-mkdir.md")
+def test_one_that_makes_a_folder_is_marked(worker, folder):
+    assert had_effect(worker, os.mkdir, folder / "new")
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/second-run-repeats-a-mkdir.md")
+def test_one_that_writes_to_a_named_pipe_has_sent_something(worker, tmp_path):
+    def write(path):
+        with open(path, "r+b", 0) as pipe:
+            pipe.write(b"x")
+
+    os.mkfifo(tmp_path / "pipe")
+    assert had_effect(worker, write, aged(tmp_path) / "pipe") and worker.end.sent
 
 
 @pytest.mark.parametrize("name", WITH)
