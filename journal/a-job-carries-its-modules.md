@@ -1,6 +1,6 @@
 # A job carries its modules
 
-The search for modules, and the owners after `restart`, have since given way to
+No answer rests on the search for modules any more, and `restart` has no owners: see
 [what a job has imported](what-a-job-has-imported.md).
 
 ## The problem

@@ -9,22 +9,27 @@ two versions in one job.
 
 ## The rule
 
-Only real imports count.
+Real imports decide, and the search only adds files to the edition.
 
-- The client lists the user's own modules in its `sys.modules`, once a pickle has named one.
-- For any other file, a task's result says which version its process has, and whether that is newer
-  than the job. The scheduler fails a job that has two versions of a module, if either is newer than
-  the job, or if a graph has read both from one file. Machines may still differ from the start.
+- The edition also has the user's own modules in the client's `sys.modules`, once it has any.
+- A task's result says which version of each file its process has, and whether that is newer than
+  the job. The scheduler fails a job that has two versions of a module, if either is newer than the
+  job, or if a graph has read both from one file. Machines may still differ from the start.
+- A process [must not report a version that the job has no use for](bugs/edit-fails-a-job-that-imports-nothing.md).
+  It gives way to a new one. If it can't, or the file came with its worker, it reports only once a
+  task of that group has read an attribute of one of the user's modules.
 
 | Option | Outcome |
 |---|---|
 | Reports alone, with no edition | A worker dates a submission late, so an edit just after it would reach the job again. A late worker could only fail |
+| No search at all | Built first. A function that imports in its body had no edition, so [its job could mix versions](bugs/import-in-a-body-has-no-edition.md), and of 49 edits within 0.3 s of a submission, 30 failed it |
+| Give way for every file that another job imported late | All of a new machine's files are newer than the waiting jobs, so each job's turn would cost a process |
 | Fail on any file that is newer than its job | [It fails sound jobs](bugs/first-import-runs-a-later-edit.md) |
-| Send the source of all that the client has imported | That sends a script's `secrets.py` to the cluster. Only named packages' source goes, and the rest as digests |
+| Send the source of all that the client has imported | That sends a script's `secrets.py` to the cluster. Only the source of packages that the work names or imports goes, and the rest as digests |
 | Send every file in the named folders | A `stat` of each in every `submit`. A worker copies those folders once instead, so a function's own `import` still gets the job's version |
 | Tell the client what tasks have imported | Exact from the second job on, but every client would soon have a kit |
 | A report with every result | A process tells each group only every 5 s, so a clash fails the rest of the job |
-| A record for each machine's file | 600,000 for a job of 300 modules on 2,000 workers. Reports are packed without their disk, and equal ones are not read |
+| A record for each machine's file | 600,000 for a job of 300 modules on 2,000 workers. Reports are packed without their disk, and none is read until a job has two that differ |
 
 ## After `restart`
 
@@ -40,17 +45,14 @@ when a client has closed, so each run of a script would leave a copy of its mode
 
 The submitting thread's processor time for a call of `submit`, over 1,000 calls, one run each:
 
-| The function | With the search | Now |
+| The function | The search | `sys.modules` |
 |---|---|---|
 | `abs` | 131 us | 132 us |
 | Is in a package of 2 files | 150 us | 149 us |
 | Is in a package of 300 files | 692 us | 709 us |
 | Is in a package of 1,500 files | 918 us | 2,833 us, with all of them listed |
 
-So a client that has imported over 400 lists only the named ones, and leaves the rest to the reports.
+So each of the two stops at 400 files, and leaves the rest to the reports.
 
-A script's function that imports a module in its body no longer gives its job an edition. An edit
-within 0.2 s of such a submission can fail that job: of 49 edits within 0.3 s, on crowded cores, 30 did and none mixed, where the
-search ran all 49 in the old version. Its processes look at their files for each
-submission. An edit of a module outside the named packages fails a job whose worker has no copy.
+An edit of a module that the search did not reach fails a job whose worker has no copy.
 `Done` has one more field, and a stored failure one more cause.

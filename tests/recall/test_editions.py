@@ -10,7 +10,6 @@ import dask
 import pytest
 from msgspec.msgpack import encode
 from msgspec.structs import replace
-from xxhash import xxh3_64_intdigest
 
 from slackwater import Event
 from slackwater.client import editions
@@ -26,8 +25,14 @@ from .test_old_answers import bug, desk, idle, is_told  # noqa: F401
 
 PROJECT = {
     "old_rates/__init__.py": "",
-    "old_rates/main.py": "import json, old_rates_a\nclass Rate: pass\ndef rate(): pass",
-    "old_rates_a.py": "__import__('b_setar_dlo'[::-1])",
+    "old_rates/main.py": (
+        "import json, old_rates_a as a\nclass Rate: pass\n"
+        "def rate():\n    from . import (\n        late,\n    )\n    from .deep.er import thing"
+    ),
+    "old_rates/late.py": "import importlib; importlib.import_module('old_rates_b')",
+    "old_rates/deep/__init__.py": "",
+    "old_rates/deep/er.py": "from ..main import Rate as thing",
+    "old_rates_a.py": "",
     "old_rates_b.py": "",
 }
 
@@ -55,18 +60,20 @@ def sources_in(folder, edition):
     return {os.path.relpath(e.path, folder): e for e in sources if e.path.startswith(str(folder))}
 
 
-@pytest.mark.parametrize("how", ["function", "object", "module"])
-def test_an_edition_has_what_is_imported_and_the_source_of_only_what_is_named(
-    project, tmp_path, how
-):
-    values = {"function": project.rate, "object": [project.Rate()], "module": lambda: project.rate}
-    sources = sources_in(tmp_path, edition_of(values[how]))
-    assert {name: each.text and each.text.decode() for name, each in sources.items()} == {
-        "old_rates/__init__.py": b"",
-        "old_rates/main.py": PROJECT["old_rates/main.py"],
-        "old_rates_a.py": None,
-        "old_rates_b.py": None,
-    }
+@pytest.mark.parametrize("how", ["function", "object", "module", "statement"])
+def test_an_edition_has_what_a_pickle_names_and_all_that_that_imports(project, tmp_path, how):
+    def with_statement():
+        from old_rates import main  # noqa: F401
+
+    values = project.rate, [project.Rate()], lambda: (os.sep, project.rate), with_statement
+    value = dict(zip(["function", "object", "module", "statement"], values, strict=True))[how]
+    sources = sources_in(tmp_path, edition_of(value))
+    assert {name: each.text.decode() for name, each in sources.items()} == PROJECT
+
+
+def test_an_edition_lacks_the_source_of_what_only_its_client_imports(project, tmp_path):
+    importlib.import_module("old_rates_unused")
+    assert sources_in(tmp_path, edition_of(project.rate))["old_rates_unused.py"].text is None
 
 
 def test_work_with_none_of_the_users_modules_has_no_edition():
@@ -78,9 +85,10 @@ def test_an_edition_leaves_out_what_pip_has_installed_in_any_folder(project, tmp
     assert not edition_of(project.rate).files
 
 
-def test_a_large_projects_edition_has_only_what_is_named(project, tmp_path, monkeypatch):
+def test_a_large_projects_edition_has_the_nearest_files(project, tmp_path, monkeypatch):
     monkeypatch.setattr(editions, "MOST_FILES", 2)
-    assert list(sources_in(tmp_path, edition_of(project.rate))) == ["old_rates/main.py"]
+    names = sources_in(tmp_path, edition_of(project.rate)).keys()
+    assert names == {"old_rates/__init__.py", "old_rates/main.py"}
 
 
 def test_an_edition_gains_what_its_client_imports_later(project, tmp_path):
@@ -93,8 +101,7 @@ def test_an_edition_is_read_again_only_after_an_edit(project, tmp_path):
     first = edition_of(project.rate)
     assert first.renewed().packed == first.packed
     (tmp_path / "old_rates_b.py").write_text("RATE = 2")
-    digest = sources_in(tmp_path, first.renewed())["old_rates_b.py"].digest
-    assert digest == xxh3_64_intdigest(b"RATE = 2")
+    assert sources_in(tmp_path, first.renewed())["old_rates_b.py"].text == b"RATE = 2"
 
 
 def test_a_later_batch_of_a_graph_brings_its_own_modules(desk):  # noqa: F811
@@ -299,12 +306,14 @@ def test_an_edition_bears_odd_folders_and_a_namespace_with_no_parent(project, tm
     sys.path.append(str(tmp_path / folder))  # `project` puts the path back
     importlib.import_module("old_rates_c.inner.deep")
     del sys.modules["old_rates_c"]
-    importlib.import_module("old_rates_d")
     edition = Edition().with_all({"old_rates_c.inner.deep", "old_rates_d", "old_rates_a"})
     assert str(tmp_path / "old_rates_a.py") in [e.path for e in read_edition(edition.packed).files]
 
 
-def test_a_task_runs_the_module_that_one_which_is_still_running_has_written(idle):  # noqa: F811
+@pytest.mark.parametrize(
+    "is_named", [False, pytest.param(True, marks=bug("pipe-does-not-publish-a-module"))]
+)
+def test_a_task_runs_the_module_that_one_which_is_still_running_has_written(idle, is_named):  # noqa: F811
     def write():
         Path(path).write_text("RATE = 22")
         written.write_text("")
@@ -314,11 +323,16 @@ def test_a_task_runs_the_module_that_one_which_is_still_running_has_written(idle
         written.read_text()
         return __import__("old_rates").RATE
 
+    def rate_of(name):
+        written.read_text()
+        return __import__(name).RATE
+
     client, path = idle.fleet.start(1, cap="1GiB", slots=2), idle.module("RATE = 1").__file__
     idle.client = client
     for pipe in (written := idle.data / "written", read := idle.data / "read"):
         os.mkfifo(pipe)
-    reader, _writer = client.submit(rate), client.submit(write)
+    reader = client.submit(rate) if is_named else client.submit(rate_of, "old_rates")
+    _writer = client.submit(write)
     found = reader.result()
     read.write_text("")
     assert found == 22

@@ -14,6 +14,10 @@ from slackwater.system import module_copies, writes
 from .test_old_answers import idle, is_told  # noqa: F401
 
 
+def job_of(steps):
+    return SimpleNamespace(reports=set(), unread=[], imported={}, mixed="", declared=steps)
+
+
 def rates(disk, digest, is_late=False):
     return disk, packed_imports([Imported("rates", "/code/rates.py", digest, is_late)])
 
@@ -30,15 +34,17 @@ def rates(disk, digest, is_late=False):
     ],
 )
 def test_two_versions_clash_only_if_an_edit_has_reached_their_job(first, second, steps, is_mixed):
-    job = SimpleNamespace(reports=set(), imported={}, mixed="", declared=steps)
+    job = job_of(steps)
     assert mixture(job, first) is None
     assert (mixture(job, second) is not None) == (mixture(job, None) is not None) == is_mixed
 
 
 def test_a_job_keeps_one_record_of_a_module_however_many_machines_have_it():
-    job = SimpleNamespace(reports=set(), imported={}, mixed="", declared=9)
+    job = job_of(9)
     assert not any(mixture(job, rates(disk, 1)) for disk in range(2_000))
-    assert (len(job.reports), len(job.imported["rates"])) == (1, 1)
+    assert (len(job.reports), len(job.unread), job.imported) == (1, 1, {})
+    assert not any(mixture(job, rates(disk, 1, True)) for disk in range(2_000))
+    assert (len(job.reports), job.unread, len(job.imported["rates"])) == (2, [], 2)
 
 
 @pytest.mark.parametrize("rate", [1, 22])
@@ -70,13 +76,14 @@ def test_a_worker_that_first_imports_a_module_after_a_deployment_mixes_no_job(id
 @pytest.mark.parametrize("is_replaced", [False, True])
 def test_a_worker_with_no_room_for_copies_mixes_no_job(idle, is_replaced):  # noqa: F811
     def read(*_):
-        return __import__("old_rates").RATE
+        return __import__(name).RATE
 
     def pause(_):
         Event("imported").set()
         Event("edited").wait()
 
-    (path := idle.modules / "old_rates.py").write_text("RATE = 1")
+    name = "old_rates"  # which no edition has, as the function's code does not
+    (path := idle.modules / f"{name}.py").write_text("RATE = 1")
     idle.start()
     (uploads,) = idle.client.submit(lambda: module_copies.uploads[:1]).result()
     os.makedirs(uploads, exist_ok=True)

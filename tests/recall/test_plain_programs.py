@@ -39,7 +39,7 @@ def test_an_archive_that_is_replaced_does_not_reach_a_job_that_waits(idle):  # n
     idle.client.submit(rate, 0).result()
     with idle.busy():
         idle.await_arrival(job := idle.client.submit(rate, 1))
-        idle.await_look()
+        idle.await_look()  # no edition has an archive
         deploy(22)
     assert is_told(job) or job.result() == 1
 
@@ -96,7 +96,6 @@ def test_a_job_that_waits_runs_a_module_that_was_empty(desk):  # noqa: F811
     desk.client.submit(rate, 0).result()
     with desk.busy():
         desk.await_arrival(job := desk.client.submit(rate, 1))
-        desk.await_look()
         desk.module("RATE = 22")
         desk.await_arrival(later := desk.client.submit(rate, 2, priority=100))
     assert not is_told(job) and (job.result(), later.result()) == (1, 22)

@@ -32,14 +32,15 @@ def test_each_batch_has_its_own_kit_across_a_restart_of_the_scheduler(desk):  # 
         assert desk.client.gather(futures) == stages
 
 
-def test_a_process_does_not_look_at_an_editions_files_for_each_submission(desk, monkeypatch):  # noqa: F811
+def test_a_process_does_not_look_at_an_editions_files_for_each_submission(desk):  # noqa: F811
     source = (
         "import os\nlooks, stat = [], os.stat\n"
         "os.stat = lambda path, **more: looks.append(path) or stat(path, **more)\n"
         "def count(_): return looks.count(__file__)"
     )
-    with monkeypatch.context() as patch:
-        patch.setattr(os, "stat", os.stat)  # which the module replaces here too
-        count = desk.module(source).count
-    counts = [desk.client.submit(count, at).result() for at in range(6)]
+    (desk.modules / "old_rates.py").write_text(source)
+    counts = [
+        desk.client.submit(lambda at: __import__("old_rates").count(at), at).result()
+        for at in range(6)
+    ]
     assert counts[-1] == counts[2] > 0

@@ -1,7 +1,8 @@
-"""Reads the user's own modules that this process has imported, as they are at a submission.
+"""Reads the user's own modules that a job may import, as they are at its submission.
 
-Tasks that have the same disk then run these versions, whatever becomes of the files: see
-`task.uploads.on_disk`. A client whose work has named none of its own modules reads none.
+Those are the ones that its client's pickles have named, all that they import, and any other that
+this process has imported. Tasks that have the same disk then run these versions, whatever becomes
+of the files: see `task.uploads.on_disk`. A client whose work has named none reads none.
 """
 
 from __future__ import annotations
@@ -12,9 +13,7 @@ import sys
 import time
 from collections.abc import Mapping, Set
 from functools import lru_cache
-from importlib.machinery import ModuleSpec, SourceFileLoader
-from inspect import getattr_static
-from types import MappingProxyType
+from types import CodeType, MappingProxyType
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
@@ -22,17 +21,17 @@ from msgspec.msgpack import encode
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
+from slackwater.client import imports
 from slackwater.client.session.state import Session
 from slackwater.config.limits import KIB
 from slackwater.protocol.kits import Source, Sources, packed_edition, read_edition, read_kit
 from slackwater.system import module_copies
 from slackwater.system.disks import disk_of
-from slackwater.system.module_copies import Copies, is_own, is_pips, is_tasks_work, read
-from slackwater.system.portable import IS_LINUX
+from slackwater.system.module_copies import Copies, is_tasks_work, read
 from slackwater.system.versions import status_of
 
-MOST_TEXT = 64 * KIB  # of the latest files in named packages. The others have only their digests
-MOST_FILES = 400  # as each submission looks at them all. Past that, it has only those that it names
+MOST_TEXT = 64 * KIB  # of the latest files in searched packages. The others have only digests
+MOST_FILES = 400  # as each submission looks at them all. Tasks report the rest
 SETTLING_SECONDS = 2.0  # in which a file may change again with no new time
 
 _Stamp = tuple[int, int] | None  # a file's last change, and its inode
@@ -49,7 +48,8 @@ class Edition(NamedTuple):
     """Never changed, as a job keeps its own while later ones are submitted."""
 
     named: frozenset[str] = frozenset()  # by pickles
-    tops: frozenset[str] = frozenset()  # the top-level modules of those that are the user's own
+    searched: frozenset[str] = frozenset()  # the user's own files that those may import
+    tops: frozenset[str] = frozenset()  # their top-level modules
     imported: frozenset[str] = frozenset()  # the modules that have been looked at
     size: int = 0  # of `sys.modules`, at that look
     files: Mapping[str, _File] = MappingProxyType({})
@@ -65,7 +65,9 @@ class Edition(NamedTuple):
         parents = read_edition(inherited)
         files = {each.path: _file_at(each.path, "", each) for each in parents.files}
         restart = parents.restart if inherited != self.inherited else self.restart
-        fresh = Edition(files=files, inherited=inherited, restart=restart)
+        fresh = Edition(
+            searched=frozenset(files), files=files, inherited=inherited, restart=restart
+        )
         earlier = self.files.items() if restart and restart == self.restart else ()
         firsts = {path: each.source.at_restart or each.source.digest for path, each in earlier}
         return fresh.with_all(self.named)._with_firsts(firsts)
@@ -74,23 +76,40 @@ class Edition(NamedTuple):
         fresh = self.renewed()._replace(restart=secrets.randbits(62) + 1)
         return fresh._with_firsts(dict.fromkeys(fresh.files, 0))
 
-    def with_all(self, named: Set[str]) -> Edition:
-        """Takes the modules that pickles have named. A task hands on its own in any case."""
-        grown, due = self, dict[str, str]()
-        if new := named - self.named:
-            due = _files_of(new)
-            tops = {each.partition(".")[0] for each in due.values()}
-            grown = self._replace(named=self.named | new, tops=self.tops | tops)
+    def with_all(self, named: Set[str | CodeType]) -> Edition:
+        """Takes what pickles have named, and their code. A task hands on its own in any case."""
+        grown = self
+        names = {
+            it for e in named for it in ((e,) if isinstance(e, str) else imports.imported_by(e))
+        }
+        if new := set(filter(imports.exists, names - self.named)):
+            grown = self._with_imports_of(new)
         if (grown.tops or module_copies.running) and (size := len(sys.modules)) != self.size:
             grown = grown._replace(imported=frozenset(list(sys.modules)), size=size)
             others = _files_of(grown.imported - self.imported)
-            due |= others if len(others.keys() | self.files.keys()) <= MOST_FILES else {}
-        if not due:
-            return grown
-        unread = due.keys() - self.files.keys()
-        files = {at: _file_at(at, due[at].partition(".")[0], None) for at in unread}
-        grown = grown._replace(files={**self.files, **files})
-        return grown._replace(packed=_packed(grown))
+            unread = others.keys() - grown.files.keys()
+            if unread and len(unread) + len(grown.files) <= MOST_FILES:
+                files = {at: _file_at(at, others[at].partition(".")[0], None) for at in unread}
+                grown = grown._replace(files={**grown.files, **files})
+        is_same = len(grown.files) == len(self.files) and len(grown.tops) == len(self.tops)
+        return grown if is_same else grown._replace(packed=_packed(grown))
+
+    def _with_imports_of(self, new: set[str]) -> Edition:
+        """The named ones, and then the nearest first."""
+        files, searched, tops = dict(self.files), set(self.searched), set(self.tops)
+        queue, met = sorted(new), set(new)
+        for name in queue:
+            has_room = name in new or len(searched) < MOST_FILES
+            for path, package in imports.files_of(name) if has_room else ():
+                tops.add(top := name.partition(".")[0])
+                if path not in searched:
+                    searched.add(path)
+                    files[path] = file = files.get(path) or _file_at(path, top, None)
+                    more = imports.imported_in(file.source.text or b"", package) - met
+                    queue += sorted(more)
+                    met |= more
+        grown = self._replace(named=self.named | new, searched=frozenset(searched))
+        return grown._replace(tops=frozenset(tops), files=files)
 
     def added_to(self, kit: bytes) -> bytes:
         return _with_edition(kit, self.packed) if self.packed else kit
@@ -165,17 +184,5 @@ def _with_edition(kit: bytes, edition: bytes) -> bytes:
 
 
 def _files_of(names: Set[str]) -> dict[str, str]:
-    """The names of the user's own modules among them, by their paths."""
-    return {path: name for name in names if (path := _file_of(name))}
-
-
-def _file_of(name: str) -> str:
-    """That of an imported module, if it is the user's own. Loads no lazy one."""
-    spec = getattr_static(sys.modules.get(name), "__spec__", None)
-    if not (
-        IS_LINUX and isinstance(spec, ModuleSpec) and isinstance(spec.loader, SourceFileLoader)
-    ):
-        return ""
-    path = os.path.abspath(spec.loader.path)
-    is_script = name in ("__main__", "__mp_main__")  # whose functions go by value
-    return path if is_own(path) and not (is_script or is_pips(spec.name, path)) else ""
+    """The names of the user's own imported modules among them, by their paths."""
+    return {path: name for name in names if (path := imports.file_of(name))}

@@ -17,10 +17,10 @@ from slackwater.serialization import bytecode, canonical, classes, nans, native,
 # their tables, whose masked arrays were left to NumPy's pickle, and whose NaNs had no names. A task
 # from such a folder still stores its result in that way.
 in_former_way = ContextVar("in_former_way", default=False)
-# Is given the name of each module that a pickle refers to.
-NAMED: ContextVar[set[str] | None] = ContextVar("named", default=None)
+# Is given the name of each module that a pickle refers to, and the code that goes by value.
+NAMED: ContextVar[set[str | CodeType] | None] = ContextVar("named", default=None)
 
-_NAMING = FunctionType, type, ModuleType
+_NAMING = FunctionType, type, CodeType, ModuleType
 _DEFINITIONS = FunctionType, CodeType, ModuleType, *classes.MENDED  # each is a case of its own
 
 
@@ -66,7 +66,9 @@ def goes_by_name(value: Any) -> bool:
 def _note_named(value: Any) -> None:
     if (named := NAMED.get()) is None:
         return
-    if isinstance(value, ModuleType):
+    if type(value) is CodeType:
+        named.add(value)
+    elif isinstance(value, ModuleType):
         named.add(value.__name__)
     elif "<" not in value.__qualname__ and value.__module__ not in (None, "__main__"):
         named.add(str(value.__module__))

@@ -47,7 +47,7 @@ class Loaded(NamedTuple):
     digest: int
     version: int  # of its file, or 0 if it came from a copy
     changed: int  # when its path last came to lead to that version
-    is_tasks_work: bool
+    is_tasks_choice: bool  # a task wrote it, or asked for the file as it was then
 
 
 @contextmanager

@@ -26,7 +26,7 @@ from slackwater.core.state.users import User
 from slackwater.core.state.worker_status import WorkerStatus
 from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Options, ToClient
-from slackwater.protocol.kits import Imported
+from slackwater.protocol.kits import Imported, Imports
 from slackwater.protocol.observing import Sighting
 from slackwater.protocol.pauses import FULL_OF_TASKS, HUNG_DISK
 from slackwater.protocol.views import GroupReport, JobError
@@ -348,6 +348,7 @@ class Job:
     submitter: int = 0  # the key of the task that last added to it, if any did
     joined_at: int = 0  # the latest run's number, when the cache last gave out its unfinished work
     reports: set[int] = field(default_factory=set)  # the digest of each `Done.imported`
+    unread: list[Imports] = field(default_factory=list)  # the first, until another comes
     # By name, each version in those, with the disk from which it was first heard of.
     imported: dict[str, list[tuple[int, Imported]]] = field(default_factory=dict)
     mixed: str = ""  # a file of which those have two versions

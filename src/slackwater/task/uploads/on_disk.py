@@ -2,7 +2,7 @@
 
 A task runs each as it was when the task was submitted. A process that has another version gives way
 to a new one. Where the client has imported the same file, the job's edition says which version that
-is. For any other, the worker's copy that was current then is taken, and the task reports what it
+is. For any other, the worker's copy that was current then is taken. The task reports what it
 ran: see `core.scheduler.tasks.versions`. A job that would mix two versions fails.
 """
 
@@ -13,6 +13,7 @@ import sys
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from importlib.machinery import ExtensionFileLoader, SourceFileLoader
 from importlib.util import cache_from_source
 from math import inf
@@ -48,6 +49,7 @@ from slackwater.system.versions import code_in, package_digest, status_of, versi
 
 if TYPE_CHECKING:
     from slackwater.task.uploads.restarts import Restarts
+    from slackwater.task.uploads.uses import Run, Uses
 
 REPORT_SECONDS = 5.0  # after which the same imports are told again, as a scheduler may be new
 
@@ -69,17 +71,24 @@ class OnDisk:
         self._own: dict[str, Loaded] = {}  # those that it has not inherited
         self._newest = 0  # the last change of any of those
         self._reported: dict[tuple[int, int], float] = {}  # when, by group and count of late ones
+        self._packed: tuple[set[str], Imports | None] | None = None  # a report, and its late files
+        self._importers: dict[str, int] = {}  # of each own file that was late then, by session
+        self._began = time.time_ns()  # about when the worker did
+        self._uses: Uses | None = None  # once a task has found a module that may not be its version
+        self._gone: set[str] = set()  # own files that the last look did not find
         self._agreed: set[str] = set()  # those that need no look while edition and roots stay
         self._digests: dict[str, int] = {}  # by place
         self._archives: dict[str, int] = {}  # the version whose contents zipimport has listed
         self._submitted = inf  # the running task, on the monotonic clock
+        self._is_fit = True  # this process has its versions
         self._since, self._until = -inf, inf  # tasks submitted in between need no look at files
         self._watch()
 
     def after_fork(self) -> None:
         """A new fork would have the same."""
         self._own, self._roots, self._since, self._until = {}, {}, -inf, inf
-        self._reported, module_copies.pid = {}, os.getpid()
+        self._reported, self._packed, self._importers, self._uses = {}, None, {}, None
+        self._newest, module_copies.pid = 0, os.getpid()
         if self._restarts:
             self._restarts.after_fork()
 
@@ -103,7 +112,8 @@ class OnDisk:
 
             self._restarts = Restarts(self._loaded, self._callers, self._is_outdated)
         fits = not self._restarts or self._restarts.choose(order, self._restart, self._own)
-        return self._has_versions_of(order.submitted) and fits
+        self._is_fit = self._has_versions_of(order.submitted) and fits
+        return self._is_fit
 
     def _has_versions_of(self, submitted: float) -> bool:
         roots = self._roots and {each: _time_of(each) for each in self._roots}
@@ -114,9 +124,12 @@ class OnDisk:
         if roots != self._roots:
             self._agreed.clear()
         self._roots, self._since, self._until = roots, -inf, time.monotonic()
-        current, now = [], time.time_ns()
+        current, gone, now = [], set(), time.time_ns()
         for path, loaded in self._own.items():
-            if path in self._agreed or (status := status_of(path)) is None:
+            if path in self._agreed:
+                continue
+            if (status := status_of(path)) is None:
+                gone.add(path)
                 continue
             is_same = version_of(status) == loaded.version
             changed = loaded.changed if is_same else last_change(path, status)
@@ -131,14 +144,23 @@ class OnDisk:
             earlier = self._earlier(path, status, changed)
             may_differ = earlier or not is_same
             is_other = may_differ and xxh3_64_intdigest(earlier or read(path)) != loaded.digest
-            is_unknown = earlier == b"" and self._may_be_mixed(path, read(path))
+            is_unknown = earlier == b"" and (
+                self._is_anothers(path, changed) or self._may_be_mixed(path, read(path))
+            )
             if is_other or is_unknown:
                 self._until = -inf
                 return False
             if not (is_same or earlier):  # only its times have changed
                 self._own[path] = loaded._replace(version=version_of(status), changed=changed)
+        if gone != self._gone:
+            self._gone, self._packed = gone, None
         self._copies.note_current(tuple(current), now)
         return True
+
+    def _is_anothers(self, path: str, changed: int) -> bool:
+        """For a file that is newer than its task, whose job may have no use for it. Not one that
+        came with the worker, or a new machine would change processes for each job's turn."""
+        return changed > self._began and self._importers.get(path) != self._session
 
     def _has_rewritten(self) -> bool:
         """Whether some task has written one of its modules since it was imported."""
@@ -151,7 +173,17 @@ class OnDisk:
             return ""
         if self._restarts.changes_view:
             self._digests.clear()
+            self._packed = None
         return self._restarts.enter(has_plugins, self._own)
+
+    def watched(self, order: Execute, run: Run) -> Run:
+        """A version that may not be its job's must not fail a job that has no use for it."""
+        if order.sets_up or (self._is_fit and self._newest <= _wall_time(self._submitted)):
+            return run
+        from slackwater.task.uploads.uses import Uses  # few processes need it
+
+        self._uses = self._uses or Uses()
+        return partial(self._uses.run, order.group, {e.name for e in self._own.values()}, run)
 
     def note_call(self) -> None:
         """The latest set-up has called a user's function."""
@@ -176,17 +208,19 @@ class OnDisk:
     def end_task(self, order: Execute, outcome: Outcome | None) -> None:
         """What `run` writes is an edit like any other."""
         if not order.sets_up:
+            is_used = not self._uses or self._uses.end_task()
             mark_tasks_work()
-            if self._own and isinstance(outcome, Result):
+            if is_used and self._own and isinstance(outcome, Result):
                 outcome.imported = self._report(order.group)
         self._submitted = inf
         if order.sets_up:  # plugins come next, with no edition
             self._use(b"")
             if self._restarts:
                 self._restarts.end_set_up(self._own)
+                self._packed = None
 
     def _report(self, group: int) -> Imports | None:
-        """Of the files whose version neither the job's edition nor a task has decided."""
+        """Of the files whose version no task has decided."""
         now, since, own = time.monotonic(), _wall_time(self._submitted), self._own
         newer = own.items() if self._newest > since else ()
         late = {path for path, each in newer if each.version and each.changed > since}
@@ -194,13 +228,29 @@ class OnDisk:
             return None
         self._reported = {e: at for e, at in self._reported.items() if now < at + REPORT_SECONDS}
         self._reported[group, len(late)] = now
-        paths = [e for e in sorted(own) if not (own[e].is_tasks_work or self._as_sent(e))]
-        files = [Imported(own[e].name, sendable(e), own[e].digest, e in late) for e in paths]
-        return (_disk_of(paths[0]), packed_imports(files)) if paths else None
+        late = {each for each in late if not self._is_as_submitted(each, since)}
+        if not self._packed or self._packed[0] != late:
+            paths = [
+                each for each in sorted(own.keys() - self._gone) if not own[each].is_tasks_choice
+            ]
+            files = [Imported(own[e].name, sendable(e), own[e].digest, e in late) for e in paths]
+            self._packed = late, (_disk_of(paths[0]), packed_imports(files)) if paths else None
+        return self._packed[1]
+
+    def _is_as_submitted(self, path: str, then: int) -> bool:
+        """Whether a file that has been written since is known to have had the same bytes."""
+        if sent := self._as_sent(path):
+            return sent.digest == self._own[path].digest
+        copy = self._copies.as_of(path, then)
+        return bool(copy) and xxh3_64_intdigest(copy) == self._own[path].digest
 
     def _note_own(self, path: str, loaded: Loaded) -> None:
         self._own[path], self._newest = loaded, max(self._newest, loaded.changed)
-        self._reported.clear()
+        self._importers[path] = self._session if _monotonic(loaded.changed) > self._submitted else 0
+        self._reported, self._packed = {}, None
+        self._gone.discard(path)
+        if self._uses:
+            self._uses.note_use()
 
     def is_source(self, path: str) -> bool:
         return any(path in each for each in self._loaded.values())
@@ -286,7 +336,8 @@ class OnDisk:
         _remove_old_bytecode(path, status)
         place, digest = place_of(loader.name, path), xxh3_64_intdigest(source)
         version = version_of(status) if source == present else 0
-        loaded = Loaded(loader.name, place, digest, version, changed, is_tasks_work(path, status))
+        is_chosen = is_tasks_work(path, status) or (path.endswith(".py") and not may_be_earlier)
+        loaded = Loaded(loader.name, place, digest, version, changed, is_chosen)
         self._loaded.setdefault(top, {})[path] = loaded
         if loader.name in sys.modules or not path.endswith(".py"):  # so it serves later tasks
             self._note_own(path, loaded)

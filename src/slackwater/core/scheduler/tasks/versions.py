@@ -18,8 +18,11 @@ def mixture(job: Job, imports: Imports | None) -> Failure | None:
     as a process does not tell of the same imports with each."""
     if imports and not job.mixed and (report := xxh3_64_intdigest(imports[1])) not in job.reports:
         job.reports.add(report)
-        for each in _read(imports[1]):
-            _note(job, imports[0], each)
+        job.unread.append(imports)
+        while len(job.reports) > 1 and job.unread:  # most jobs have only one
+            disk, packed = job.unread.pop(0)
+            for each in _read(packed):
+                _note(job, disk, each)
     return Failure(Cause.MIXED, module_changed(job.mixed)) if job.mixed else None
 
 
