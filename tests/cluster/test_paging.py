@@ -7,6 +7,7 @@ import multiprocessing
 import operator
 import os
 import resource
+import signal
 import socket
 import struct
 import subprocess
@@ -16,12 +17,14 @@ import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 from glob import glob
+from pathlib import Path
 
 import numpy as np
 import pytest
 
-from slackwater import TaskMemoryError, wait
+from slackwater import Client, TaskMemoryError, wait
 from slackwater.bench.audit import process_tree
+from slackwater.system.gate_page import GATE_VARIABLE, Page
 from tests.cluster import chores
 from tests.cluster.fleet import Fleet
 from tests.cluster.paged_work import confine, noise, random_work
@@ -292,3 +295,17 @@ def test_a_task_goes_to_a_worker_that_has_the_disk_to_page_it(tmp_path):
         client.wait_for_workers(2, timeout=120)
         (tmp_path / "go").touch()
         assert task.result(120) == 300 << 17
+
+
+def test_checksums_are_not_taken_off_a_tasks_work():
+    def work():
+        kept = np.ones(3 * CAP // 2, np.uint8)
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGURG])  # so the trimmer pages it
+        for _ in range(2):
+            kept[::4096] += 1
+        return Page.from_buffer_copy(Path(os.environ[GATE_VARIABLE]).read_bytes()).worked
+
+    with Client(
+        n_workers=1, threads_per_worker=1, memory_limit=CAP, set_as_default=False
+    ) as client:
+        assert client.submit(work).result(120) > 0

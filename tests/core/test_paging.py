@@ -169,6 +169,15 @@ def test_a_task_that_thrashes_fails_soon_unless_much_work_would_be_lost(worked):
     assert erred[0].failure.cause is Cause.MEMORY and "in no order" in erred[0].failure.text
 
 
+@pytest.mark.parametrize("slowness", [1, 10, 100])
+def test_a_short_spell_of_thrashing_passes_however_busy_the_machine_is(slowness):
+    node = Pages()
+    node.run(1), node.outgrows()
+    node.pages_in(1000, 1e-3 * slowness, 1e-6)
+    node.pages_in(30_000, 1e-4 * slowness, 1e-6)
+    assert node.running and not node.take(Erred)
+
+
 @pytest.mark.parametrize(
     ("paged", "words"),
     [

@@ -35,6 +35,8 @@ MOST_SLOW_SWEEPS, MOST_SLOWDOWN = 100, 10
 # One that has shown this many streams uses little of what it sweeps, and is given less time.
 MANY_STREAMS, CRAWLING_SLOWDOWN, CRAWLING_SECONDS = 64, 7, 100.0
 THRASHING_SECONDS = 20.0  # with faults of either size. It then fails, once that is half of its time
+# A busy machine may take far longer than this, which is not the task's fault.
+QUIET_BYTES_A_SECOND, QUIET_FAULT_SECONDS = 500e6, 250e-6
 
 DISK_FAILS = "the spill disk is full or failing"
 _THRASHES = "it uses that memory in no order, and did next to nothing but wait for the disk"
@@ -149,6 +151,7 @@ class Paging:
         last, pager.latest = pager.latest, paged
         pager.most_on_disk = max(pager.most_on_disk, paged.on_disk)
         pager.most_streams = max(pager.most_streams, paged.streams)
+        pager.disk_seconds += _disk_seconds(pager.window, last, paged)
         if paged.error:
             return (
                 _OBSTACLES.get(paged.error) or f"paging failed ({errno.errorcode.get(paged.error)})"
@@ -175,11 +178,14 @@ class Paging:
             pager.thrashed = 0.0
         sweeps = (paged.read - pager.useful.read) // pager.size
         wasted = max(pager.thrashed, now - pager.useful_at if sweeps >= MOST_IDLE_SWEEPS else 0)
-        if is_alone and paged.read > MOST_SLOW_SWEEPS * pager.size:
-            wasted = max(wasted, now - pager.began - MOST_SLOWDOWN * paged.worked)
-        if is_alone and _crawls(pager, now - pager.began):
-            wasted = now - pager.began
-        return wasted >= max(THRASHING_SECONDS, (now - slot.started) / 2)
+        seconds = now - pager.began
+        quiet = min(seconds, paged.worked + pager.disk_seconds)  # as on a machine of its own
+        if is_alone and paged.read > MOST_SLOW_SWEEPS * pager.size and quiet:
+            wasted = max(wasted, seconds * (1 - MOST_SLOWDOWN * paged.worked / quiet))
+        if is_alone and _crawls(pager, quiet):
+            wasted = seconds
+        is_long = wasted * quiet >= THRASHING_SECONDS * seconds > 0
+        return is_long and wasted >= (now - slot.started) / 2
 
     def _judge(self, slot: Process, pager: Pager, last: Paged, paged: Paged) -> None:
         """Large faults are many times as quick in order, and small ones waste less out of order.
@@ -207,6 +213,12 @@ class Paging:
         if span != window.span:
             pager.window = replace(window, granule=PAGE if span else COARSE, span=span)
             self._slots.tell(slot, pager.window)
+
+
+def _disk_seconds(window: Window, last: Paged, paged: Paged) -> float:
+    read, written = max(paged.read - last.read, 0), max(paged.written - last.written, 0)
+    faults = read / (window.span or COARSE)
+    return faults * QUIET_FAULT_SECONDS + (read + written) / QUIET_BYTES_A_SECOND
 
 
 def _crawls(pager: Pager, seconds: float) -> bool:

@@ -25,6 +25,7 @@ class Pager:
     useful_at: float = field(init=False)
     trusted: float = 0.0  # until when it has large faults, however little it computes
     thrashed: float = 0.0  # seconds, in its latest trials
+    disk_seconds: float = 0.0  # that a disk which nothing else used would have taken for it
 
     def __post_init__(self) -> None:
         self.judged_at = self.useful_at = self.began

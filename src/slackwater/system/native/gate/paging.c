@@ -260,6 +260,13 @@ static int64_t zone_to_spare(int64_t most) {
 
 static int64_t user_time(struct rusage *usage) { return usage->ru_utime.tv_sec * 1000000 + usage->ru_utime.tv_usec; }
 
+static PER_THREAD int64_t excluded; /* of this thread's time, from the task's work */
+
+static int64_t own_time(void) {
+    struct rusage usage;
+    return getrusage(RUSAGE_THREAD, &usage), user_time(&usage);
+}
+
 static struct traffic traffic_of(struct member *me, int64_t mapped) {
     struct rusage usage;
     getrusage(RUSAGE_SELF, &usage);
@@ -333,6 +340,7 @@ int page_out(struct member *me, int64_t least, int64_t kept) {
     if (!forking && (page->window || file >= 0)) open_file();
     if (!forking && !error) {
         traffic_of(me, 0);
+        excluded -= own_time();
         check(open_scratch());
         if (!error) check_frozen();
         if (file >= 0 && !error) punch_gaps();
@@ -345,6 +353,7 @@ int page_out(struct member *me, int64_t least, int64_t kept) {
         if (moves && !error) spared = zone_to_spare(frozen_count ? 0 : kept), granule = page->granule, move_all();
         close_scratch();
         getrusage(RUSAGE_SELF, &usage), worked = user_time(&usage); /* summing is not the task's work */
+        excluded += own_time();
         then = traffic_of(me, INT64_MAX);
         me->on_disk = size_on_disk();
     }
@@ -386,11 +395,9 @@ void read_around(void) {
         page->streams = granule == UNIT ? 0 : streams;
         scanned = NULL, streams = 0;
     }
-    static int64_t spent; /* by this thread, which is not the task's work */
-    struct rusage usage;
-    getrusage(RUSAGE_THREAD, &usage);
-    page->worked -= user_time(&usage) - spent;
-    spent = user_time(&usage);
+    int64_t spent = own_time(); /* none of which is the task's work */
+    page->worked -= spent - excluded;
+    excluded = spent;
 }
 
 static void freeze(struct map map) {
