@@ -108,7 +108,7 @@ thread waits until the worker has allowed for it.
 
 - **It costs** a wake-up each period for every thread that waits on a lock or a read. The run with 200 threads took 3 to 4 s,
   against 2 to 3, and that with 400 took 4 to 9 against 3 to 5.
-- **Waits.** The timer is off during `sleep`, `poll` and `select`, and the thread looks as they return. It is also off once it
+- **Waits.** The timer is off during `sleep`, `poll`, `epoll_wait` and the rest of `waits.c`, and the thread looks as they return. It is also off once it
   has met a socket's timeout, which would otherwise never run out.
 - Three threads of a tree pass for the one that the slack covers and its process's own two.
 

@@ -1,14 +1,18 @@
 """Threads whose page faults are not counted, as under Docker's default profile, keep to the cap."""
 
 import ctypes
+import errno
 import mmap
+import select
 import signal
 import socket
 import struct
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
 
 from slackwater.runtime.worker.crowds import period
@@ -65,6 +69,56 @@ def test_their_waits_are_neither_cut_short_nor_endless(rig):
         return libc.usleep(100_000), libc.poll(None, 0, 100), threading.Event().wait(0.1)
 
     assert set(rig.on("0", in_threads, 64, wait).result(120)) == {(0, 0, False)}
+
+
+def libcs_waits():
+    """Makes each for 0.1 s, and returns the names of those that ended sooner or were cut short."""
+    libc, length = ctypes.CDLL(None, use_errno=True), struct.pack("ll", 0, 100_000_000)
+    room, cut = ctypes.create_string_buffer(128), []
+    with select.epoll() as epoll, socket.create_server(("127.0.0.1", 0)) as server:
+        server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", 0, 100_000))
+        for name, *arguments in [
+            ("usleep", 100_000),
+            ("poll", None, 0, 100),
+            ("pselect", 0, None, None, None, length, None),
+            ("epoll_wait", epoll.fileno(), room, 1, 100),
+            ("sigtimedwait", bytes(128), None, length),
+            ("accept", server.fileno(), None, None),
+        ]:
+            began = time.monotonic()
+            outcome = getattr(libc, name)(*arguments)
+            if time.monotonic() < began + 0.09 or (outcome and ctypes.get_errno() == errno.EINTR):
+                cut.append(name)
+    return cut
+
+
+def test_nor_are_those_that_no_signal_may_restart(rig):
+    assert rig.on("0", in_threads, 64, lambda _: libcs_waits()).result(120) == [[]] * 64
+
+
+def test_nor_are_they_while_memory_is_paged_out(rig):
+    def work():
+        with ThreadPoolExecutor(1) as pool:
+            filling, cut = pool.submit(lambda: np.ones(2 * CAP, np.uint8).sum()), []
+            while not filling.done():
+                cut += libcs_waits()
+        return cut
+
+    assert rig.on("0", work).result(120) == []
+
+
+def test_the_tasks_own_signal_ends_a_wait_while_it_is_paged(rig):
+    def work():
+        old, libc = signal.signal(signal.SIGALRM, lambda *_: None), ctypes.CDLL(None)
+        with ThreadPoolExecutor(1, "", signal.pthread_sigmask, (0, [signal.SIGALRM])) as pool:
+            filling, outcomes = pool.submit(lambda: np.ones(2 * CAP, np.uint8).sum()), set()
+            while not filling.done():
+                signal.setitimer(signal.ITIMER_REAL, 0.02, 0.02)
+                outcomes.add(libc.poll(None, 0, 100_000))
+        signal.setitimer(signal.ITIMER_REAL, 0), signal.signal(signal.SIGALRM, old)
+        return outcomes
+
+    assert rig.on("0", work).result(120) == {-1}
 
 
 def test_their_writes_are_whole(rig):

@@ -35,7 +35,7 @@ static void on_signal(int number, siginfo_t *cause, void *context) {
     if (cause->si_code == SI_QUEUE) {
         int saved = has_libc() ? errno : 0;
         park();
-        if (has_libc()) handled += !is_restarting(context), tick_by_the_clock(), errno = saved;
+        if (has_libc()) handled += !is_restarting(context), tick_by_the_clock(), note_parking(context), errno = saved;
     } else if (cause->si_code != POLL_IN && cause->si_code != SI_TIMER) {
         if (glibcs) glibcs(number, cause, context);
     } else if (!has_libc()) return;

@@ -46,7 +46,7 @@ void vet_connected(int socket) {
 
 EXPORT int accept(int listener, __SOCKADDR_ARG address, socklen_t *size) {
     for (socklen_t room = size ? *size : 0;;) {
-        int socket = NEXT(accept)(listener, address, size);
+        int socket = accept4(listener, address, size, 0);
         vetter function = vet;
         if (socket < 0 || !function || function(socket, 1)) return socket;
         close(socket);

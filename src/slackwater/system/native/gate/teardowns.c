@@ -91,6 +91,9 @@ EXPORT _Atomic int64_t slackwater_connections;
 const struct sockaddr *routed(const struct sockaddr *address, socklen_t size, struct sockaddr_storage *copy);
 void vet_connected(int socket);
 
+/* waits.c */
+int await_connection(int socket, const struct sockaddr *address, socklen_t size);
+
 EXPORT int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
     slackwater_connections++;
     struct sockaddr_storage copy;
@@ -98,7 +101,7 @@ EXPORT int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
     if (family == AF_INET || family == AF_INET6 || family == AF_UNIX)
         watch_connection(socket, family, __builtin_return_address(0));
     if (family != AF_UNSPEC) note_peer(socket, address.__sockaddr__);
-    int outcome = NEXT(connect)(socket, routed(address.__sockaddr__, size, &copy), size);
+    int outcome = await_connection(socket, routed(address.__sockaddr__, size, &copy), size);
     if (outcome == 0) vet_connected(socket);
     return outcome;
 }

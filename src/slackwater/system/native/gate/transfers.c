@@ -15,7 +15,6 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
-#include <sys/time.h>
 #include <sys/ucontext.h>
 
 #define WRITE_PIECE MIB
@@ -38,13 +37,9 @@ static int64_t interruptions(void) { return handled + (page ? page->resumed : 0)
 
 /* SA_RESTART does not restart a call on a socket that has a timeout. */
 static int is_unrestarted(int file) {
-    struct timeval in = {0}, out = {0};
-    if (errno != EINTR) return 0;
-    getsockopt(file, SOL_SOCKET, SO_RCVTIMEO, &in, &(socklen_t){sizeof in});
-    getsockopt(file, SOL_SOCKET, SO_SNDTIMEO, &out, &(socklen_t){sizeof out});
-    int has_timeout = timerisset(&in) || timerisset(&out);
-    if (has_timeout) rest_pace();
-    return errno = EINTR, has_timeout;
+    if (errno != EINTR || !has_timeout(file)) return 0;
+    rest_pace();
+    return errno = EINTR, 1;
 }
 
 /* The kernel tells of a broken connection only once, so that can't wait for the next call. */
