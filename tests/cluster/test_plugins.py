@@ -285,6 +285,19 @@ def test_a_task_waits_for_an_upload_that_the_disk_refuses(fleet, tmp_path):
     assert total.result(120) == 200
 
 
+def test_a_worker_outlasts_a_time_when_it_cannot_make_a_gate(fleet):
+    client = fleet.start(workers=1)
+    worker, unlimited = fleet.processes["w0"], resource.RLIM_INFINITY
+    pid = call(client, os.getpid)
+    resource.prlimit(worker.pid, resource.RLIMIT_FSIZE, (100 * 1024, unlimited))
+
+    os.kill(pid, signal.SIGKILL)
+    task = client.submit(abs, -1)
+    eventually(lambda: "can't start a task process" in fleet.log("w0"))
+    resource.prlimit(worker.pid, resource.RLIMIT_FSIZE, (unlimited, unlimited))
+    assert task.result(120) == 1 and worker.poll() is None
+
+
 def test_a_worker_outlasts_a_time_when_no_process_can_be_started(fleet, monkeypatch):
     fleet.scheduler()
     (link := fleet.folder / "environment").symlink_to(sys.prefix)

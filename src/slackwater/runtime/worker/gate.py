@@ -55,10 +55,15 @@ class Gate:
         self, cap: int, limit: int, arena: int, ties: bytes = b"", room: Callable[[], int] = int
     ) -> None:
         """`room` gives the node's free memory that this tree's uncounted threads may count on."""
+        devices = [os.fstat(arena).st_dev, *sorted(memory_devices())][:MOST_DEVICES]
         self._file = memfd_create("slackwater-gate")
-        os.ftruncate(self._file, ctypes.sizeof(Page))
-        self._map = mmap.mmap(self._file, 0)
-        self.bell, self._bell_write_end = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+        try:
+            os.ftruncate(self._file, ctypes.sizeof(Page))
+            self._map = mmap.mmap(self._file, 0)
+            self.bell, self._bell_write_end = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+        except OSError:
+            os.close(self._file)
+            raise
         self._page = page = Page.from_buffer(self._map)
         self._answers = ctypes.addressof(page) + Page.answers.offset
         self._address = ctypes.c_void_p(ctypes.addressof(page))
@@ -70,7 +75,6 @@ class Gate:
         page.reach = min(cap // 4, MOST_REACH)
         page.mark = _UNLIMITED + secrets.randbits(61)
         page.arena, page.arena_inode = arena, os.fstat(arena).st_ino
-        devices = [os.fstat(arena).st_dev, *sorted(memory_devices())][:MOST_DEVICES]
         page.memory_devices[: len(devices)] = devices
         for at, log in enumerate(map(os.fstat, (1, 2))):  # which tasks inherit
             page.paid_for[at] = SizedFile(log.st_dev, log.st_ino, _UNLIMITED)

@@ -50,6 +50,7 @@ from slackwater.runtime import StartError
 from slackwater.runtime.measures import anonymous_memory
 from slackwater.runtime.serving import Errands
 from slackwater.runtime.worker.arena import Arena
+from slackwater.runtime.worker.backlog import Backlog, ToProcess
 from slackwater.runtime.worker.board import SharedBoard
 from slackwater.runtime.worker.gate import Gate
 from slackwater.runtime.worker.lookout import Lookout
@@ -106,6 +107,7 @@ class SlotDriver:
         self._schedulers, self._token = schedulers, token
         self._loop = asyncio.get_running_loop()
         self._processes: dict[int, TaskProcess] = {}
+        self._backlog = Backlog(self._carry_out)
         self._files = spill.path.with_name(spill.path.name + "-files").absolute()
         self._uploads = Uploads(self._files, schedulers, token, self._upload_stored)
         self.packages = self._uploads.packages
@@ -169,6 +171,7 @@ class SlotDriver:
         if self._has_forked:
             reap_orphans([process.pid for process in self._processes.values()])
         self._uploads.try_again()
+        self._backlog.try_again()
         self._lookout.report_effects()
         self._meter.tick()
         self._lookout.tick()
@@ -192,25 +195,29 @@ class SlotDriver:
                 if order.output_size:
                     self._arena.claim(order.output_offset, order.output_size)
             return self._board.offer(effect)
-        if type(effect) is effects.Tell:
+        if type(effect) is effects.Tell and not self._backlog.effects:
             return self._tell(effect.slot, effect.message)
         self.pacing.wake_dealt()
         match effect:
-            case effects.Start():
-                try:
-                    self._start(effect.slot, effect.parent)
-                except OSError as error:  # the machine would wait for it, so the worker ends
-                    raise RuntimeError(f"can't start a task process: {error}") from error
-            case effects.End():
-                self._end(effect.slot)
-            case effects.Cull():
-                self._cull(effect.slot)
+            case effects.Start() | effects.Tell() | effects.End() | effects.Cull():
+                self._backlog.perform(effect)
             case effects.Leased():
                 self._renew(effect.until)
             case effects.Install():
                 self._uploads.install(effect)
             case effects.Uninstall():
                 self._uploads.uninstall(effect.folder)
+
+    def _carry_out(self, effect: ToProcess) -> None:
+        match effect:
+            case effects.Start():
+                self._start(effect.slot, effect.parent)
+            case effects.Tell():
+                self._tell(effect.slot, effect.message)
+            case effects.End():
+                self._end(effect.slot)
+            case effects.Cull():
+                self._cull(effect.slot)
 
     def _cull(self, index: int) -> None:
         task, process = self._machine.slots.at(index).task, self._processes[index]
@@ -348,15 +355,16 @@ class SlotDriver:
             return
         cap, allowance = self._settings.memory_limit, self._machine.slots.at(index).allowance
         self._has_forked |= parent is not None
-        self._board.join(index)
         ties, room = self._lookout.ties.address, self._meter.room_for_a_crowd
-        self._processes[index] = process = TaskProcess(
-            index,
-            self._command() if parent is None else self._processes[parent],
-            self._hear,
-            self._slot_died,
-            Gate(cap, allowance, self._arena.descriptor, ties, room),
-        )
+        origin = self._command() if parent is None else self._processes[parent]
+        gate = Gate(cap, allowance, self._arena.descriptor, ties, room)
+        try:
+            process = TaskProcess(index, origin, self._hear, self._slot_died, gate)
+        except OSError:
+            gate.close()
+            raise
+        self._board.join(index)
+        self._processes[index] = process
         process.gate.renew(self._lease)
         process.gate.may_page(self._meter.pageable)
         process.life.add_done_callback(lambda life: life.cancelled() or life.result())
