@@ -85,6 +85,14 @@ def test_a_merge_of_two_large_sides(monkeypatch, seed):
     assert check(monkeypatch, pick, lambda: run(merged), 30_000)["Hashed"] or seed % 2
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/outer-merges-smaller-side-must-fit.md")
+def test_an_outer_merge_of_two_large_sides(monkeypatch):
+    pick = random.Random(0)
+    left, right = table(pick, "int", 3, 150), table(pick, "int", 2, 150)
+    merged = left.merge(right, "outer", on="a", suffixes=("", "2"), broadcast=False)
+    assert check(monkeypatch, pick, lambda: merged, 30_000)["Hashed"]
+
+
 GROUPED = {
     "distinct rows": lambda f, _: f[["a", "x"]].drop_duplicates(),
     "last rows": lambda f, out: f.drop_duplicates(["a", "t"], keep="last", split_out=out),
