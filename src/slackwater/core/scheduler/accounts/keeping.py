@@ -314,6 +314,7 @@ class Accounts:
         self._accounts.pop(job, None)
         for group in job.groups.values():
             self._cluster.groups.pop(group.number, None)
+        job.groups.clear()  # a cycle, and a scheduler with many tasks collects none
 
 
 def _next_save(account: Account) -> float:

@@ -190,6 +190,7 @@ class Durable:
         if len(self.departed) > REMEMBERED_SESSIONS:
             del self.departed[next(iter(self.departed))]
         if session := self._cluster.sessions.pop(number, None):
+            session.latest_groups.clear()  # a cycle, which a busy scheduler would not collect
             releasing = self.holds.let_go_of_all(session)
             if self._cluster.recovering:
                 list(releasing)  # at once, or its tasks would be run again
