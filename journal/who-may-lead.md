@@ -40,8 +40,8 @@ both need an etcd that has gone back.
 | Compare its Raft term | A restored snapshot starts its terms again, so they can meet |
 | **Compare its processes' start times** | Chosen. No restore leaves a member's process running |
 
-A folder notes each member's `process_start_time_seconds`, from its `/metrics`, as it leads or follows.
-They are read again only once there is doubt, and over half must be the same. They are only compared
+A folder notes each member's `process_start_time_seconds`, from its `/metrics`, as it leads or follows,
+and [keeps that up to date](bugs/restarted-etcd-counts-as-restored.md). Once there is doubt, over half must still be the same. They are only compared
 for equality, so no clock matters. A member that hides its metrics counts as restarted. A snapshot of a
 whole machine with its memory would pass.
 

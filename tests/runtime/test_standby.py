@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import threading
+from types import SimpleNamespace
 
 import pytest
 import uvloop
@@ -42,7 +43,8 @@ def test_a_standby_whose_disk_hangs_on_a_literal_stops_holding_the_leader_up(
 
         listener = await listen("127.0.0.1", 0, "token", lead, max_connections=1)
         follower = standby.Standby(SchedulerSettings(), "", "token", journal, None, None)
-        following = asyncio.create_task(follower._follow(f"127.0.0.1:{listener.port}"))
+        etcd = SimpleNamespace(starts=dict)
+        following = asyncio.create_task(follower._follow(f"127.0.0.1:{listener.port}", etcd))
         try:
             assert (await asyncio.wait_for(last_word, 30) < 50) is stuck
         finally:

@@ -15,7 +15,7 @@ from msgspec.msgpack import Decoder
 from msgspec.structs import replace
 
 from slackwater.core.scheduler.leadership.roll_call import Heirs, Standing
-from slackwater.core.scheduler.leadership.succession import BEAT_SECONDS, Term
+from slackwater.core.scheduler.leadership.succession import BEAT_SECONDS, LEASE_SECONDS, Term
 from slackwater.core.state.stored import Head, Row
 from slackwater.net.channel import Channel
 from slackwater.protocol.standby import (
@@ -34,6 +34,7 @@ from slackwater.protocol.views import Standbys
 from slackwater.runtime.scheduler.failover.etcd import Etcd
 from slackwater.runtime.scheduler.failover.shipping import Shipping
 from slackwater.runtime.scheduler.failover.standing import noting
+from slackwater.runtime.scheduler.failover.tethers import restarts
 from slackwater.runtime.scheduler.state.journal import Journal
 from slackwater.runtime.scheduler.state.spare_rows import SpareRows
 
@@ -93,7 +94,7 @@ class Leading:
         # Threads, so that a long turn of the loop, such as a recovery, does not cost the lease.
         for duty in (self._renew, self._look_after_etcd):
             threading.Thread(target=duty, name="etcd", daemon=True).start()
-        self._duties = asyncio.gather(self._mark(), self._beat())
+        self._duties = asyncio.gather(self._mark(), self._beat(), self._note_restarts())
         self._duties.add_done_callback(self._duties_ended)
 
     def stop_marking(self) -> None:
@@ -208,11 +209,19 @@ class Leading:
     def _note_heirs(self) -> None:
         """In this folder, and in the standbys', since this one's disk may be lost."""
         if (peers := self._heirs.next_note()) is not None:
-            standing = replace(self._standing, rivals=peers, address=self.address)
-            self._journal.write(noting(standing), self._heirs_noted)
+            self._standing = replace(self._standing, rivals=peers, address=self.address)
+            self._journal.write(noting(self._standing), self._heirs_noted)
             for shipping in self._standbys.values():
                 shipping.tell_rivals()
         self._feed()
+
+    async def _note_restarts(self) -> None:
+        def has_led_since(moment: float) -> bool:
+            return bool(self._confirmed) and self._term.is_certain(moment + LEASE_SECONDS)
+
+        async for each in restarts(self._etcd(), lambda: self._standing.etcd_starts, has_led_since):
+            self._standing = replace(self._standing, etcd_starts=each)
+            self._journal.write(noting(self._standing), lambda: None)
 
     def _heirs_noted(self) -> None:
         self._heirs.noted()

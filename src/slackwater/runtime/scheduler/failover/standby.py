@@ -68,7 +68,7 @@ from slackwater.runtime.scheduler.failover.shipping import (
     storing_literals,
 )
 from slackwater.runtime.scheduler.failover.standing import noting, standing_of, this_peer
-from slackwater.runtime.scheduler.failover.tethers import Tethers
+from slackwater.runtime.scheduler.failover.tethers import Tethers, restarts
 from slackwater.runtime.scheduler.failover.vacancy import Vacancy
 from slackwater.runtime.scheduler.state.journal import Journal
 from slackwater.runtime.scheduler.state.literals import MISMATCH
@@ -172,7 +172,7 @@ class Standby:
                         followed, self._disk_test = seen.leader, None
                         await tethers.fasten()
                         await asyncio.to_thread(etcd.enrol, self._address)
-                        following = asyncio.create_task(self._follow(followed))
+                        following = asyncio.create_task(self._follow(followed, etcd.copy()))
                     elif step is Step.CAMPAIGN and (won := await self._campaign(etcd, seen, stop)):
                         self._apply(seconds=inf)
                         rows = self._spare.passing(self._journal.load())
@@ -258,7 +258,7 @@ class Standby:
             journal.write(noting(standing), lambda: None)
         return Leading(self._peer, etcd, journal, spare, standing, term, lease, began, stop)
 
-    async def _follow(self, leader: str) -> None:
+    async def _follow(self, leader: str, etcd: Etcd) -> None:
         try:
             ours = await asyncio.to_thread(self._journal.literals.contents)
             self._to_leader = channel = await connect(leader, self._keys, Purpose.STANDBY)
@@ -267,7 +267,8 @@ class Standby:
         except OSError:
             return  # it may be starting, or dead
         checking = keep_checking(partial(self._check_literals, channel), asyncio.Event())
-        duties = [asyncio.create_task(self._report(channel)), asyncio.create_task(checking)]
+        work = self._report(channel), checking, self._note_restarts(etcd)
+        duties = [asyncio.create_task(each) for each in work]
         try:
             await self._check_reachable(channel)
             if self._machine is not None:  # its records can't be freed, or brought up to date
@@ -366,6 +367,15 @@ class Standby:
         name, leader = self._settings.cluster_name, next(iter(rivals), None)
         self._candidacy.standing = Standing(name, rivals, self._address, leader, self._etcd_starts)
         return noting(self._candidacy.standing)
+
+    async def _note_restarts(self, etcd: Etcd) -> None:
+        candidacy = self._candidacy
+        async for starts in restarts(
+            etcd, lambda: candidacy.standing.etcd_starts, lambda then: then < candidacy.current_at
+        ):
+            self._etcd_starts = starts
+            candidacy.standing = replace(candidacy.standing, etcd_starts=starts)
+            self._journal.write(noting(candidacy.standing), lambda: None)
 
     def _progress(self) -> None:
         self._literal_moved = time.monotonic()

@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import time
-from collections.abc import Callable, Sized
+from collections.abc import AsyncIterator, Callable, Sized
 from math import inf
 
 from slackwater.core.scheduler.leadership.succession import BEAT_SECONDS
@@ -13,7 +13,22 @@ from slackwater.runtime.scheduler.failover.etcd import Etcd, Member
 
 BLIND_SECONDS = 10.0  # without an answer from etcd, after which nothing seen before is believed
 PROOF_SECONDS = 1.0  # for which a takeover waits for members to answer
+STARTS_SECONDS = 2.0  # between readings of when the members were started
 _REQUEST = b"HEAD /version HTTP/1.1\r\nHost: etcd\r\n\r\n"  # any answer will do, and has no body
+
+
+async def restarts(
+    etcd: Etcd, noted: Callable[[], dict[str, str]], is_current_since: Callable[[float], bool]
+) -> AsyncIterator[dict[str, str]]:
+    """The members' starts, whenever they are not as `noted`. Each comes only once this scheduler
+    has been current since that restart, which can then have hidden no later leader's marks."""
+    while True:
+        await asyncio.sleep(STARTS_SECONDS)
+        starts, read_at = await asyncio.to_thread(etcd.starts), time.monotonic()
+        if not starts.items() <= noted().items():
+            while not is_current_since(read_at):
+                await asyncio.sleep(BEAT_SECONDS)
+            yield noted() | starts
 
 
 class Tethers:
