@@ -147,8 +147,11 @@ class Story:
             raise Violation(f"hang: all have started, and none leads: {', '.join(self.told[-14:])}")
 
     def _is_restore(self, leader: Member, running: list[Member]) -> bool:
-        """An operator has chosen this past, or nothing tells it from a power cut back then: an
-        unmarked backup has all that the leader has, and so may etcd, with no worker left."""
+        """No worker is left, and etcd has gone back as far as the leader. Then an operator has
+        chosen this past, or an unmarked backup makes it look just like a power cut back then."""
+        mark = self._mark or self._former_mark or Head()
+        if self._hearsay.latest or not leader.disk.folder.has(mark):
+            return False
         if leader.disk.is_restored:
             return self._is_renamed
         old = [each.disk for each in running if each.disk.is_old and not each.disk.is_restored]

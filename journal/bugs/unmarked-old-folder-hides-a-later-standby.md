@@ -14,7 +14,7 @@ Status: fixed
 - **What no cluster can see:** Let the snapshot and etcd's backup both be from the old scheduler's very
   last write, with no worker left. Every byte is then as after a power cut at that write, after which
   a cluster must start by itself. That is a restore of the whole cluster, and only the file
-  `restored` can say so. The simulator excuses just that, and a restore under a new name: 9 of 3,000
-  stories.
+  `restored` can say so. The simulator excuses just that, and a restore under a new name with
+  such an etcd: about 70 of 12,000 stories.
 - **Test:** `tests/core/test_election.py::test_an_unmarked_old_folder_answers_for_nobody` and the two
   after it, and the simulator of roll calls, which now rolls folders back with and without that file

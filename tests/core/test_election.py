@@ -9,7 +9,7 @@ from msgspec import structs
 from slackwater.core.scheduler.leadership.ancestry import Ancestry
 from slackwater.core.scheduler.leadership.election import Snapshot, decide
 from slackwater.core.scheduler.leadership.roll_call import Answer, Standing
-from slackwater.core.scheduler.leadership.succession import SLOW_BEATS, Term
+from slackwater.core.scheduler.leadership.succession import GIVEN_UP, SLOW_BEATS, Term
 from slackwater.core.state.stored import Head
 from slackwater.protocol.standby import Hearsay, Peer
 
@@ -90,6 +90,15 @@ def test_a_restored_backup_waits_for_a_scheduler_that_etcd_knows_to_have_joined(
     now = replace(now, own=structs.replace(now.own, is_restored=True))
     assert "c:1 has been one of them" in decide(now).obstacle
     assert not decide(replace(now, answers=[answer(C, Head())])).obstacle
+
+
+def test_so_does_an_unmarked_folder_from_when_it_was_alone():
+    own, standing = structs.replace(answer(B, OLD), rivals=[]), Standing("first", [], B.address)
+    now = Snapshot(own, standing, [], None, True, NEW, ["b:1", "c:1"])
+    assert "c:1 has been one of them" in (verdict := decide(now)).obstacle
+    assert not decide(replace(now, excused=verdict.doubted)).obstacle
+    for mark in OLD, Head(5, 50, 8), Head(GIVEN_UP, 0, 7):
+        assert not decide(replace(now, former_mark=mark)).obstacle
 
 
 def test_a_restored_backup_leads_under_a_new_name_but_answers_for_nobody():

@@ -33,5 +33,5 @@ def test_what_ended_out_of_the_schedulers_sight_is_judged_rightly(seed):
 
 
 def test_no_scheduler_leads_from_the_past():
-    for seed in range(300):
+    for seed in [*range(300), 993, 7855]:
         Story(seed).run()

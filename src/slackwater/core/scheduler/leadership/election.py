@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from slackwater.core.scheduler.leadership import roll_call
 from slackwater.core.scheduler.leadership.roll_call import Answer, Standing
+from slackwater.core.scheduler.leadership.succession import GIVEN_UP
 from slackwater.core.state.stored import Head
 from slackwater.protocol.standby import Hearsay, Peer
 
@@ -83,6 +84,8 @@ def decide(now: Snapshot) -> Verdict:
     if blanks and not (gives_up and _etcd_vouches(now)):
         is_chosen = gives_up and own.is_restored  # an operator has gone back to this past
         doubts |= _unseen_heirs(now, own) if has_witness or is_chosen else _silence(blanks, absent)
+    elif gives_up and _is_outlived(now):
+        doubts |= _unseen_heirs(now, own)
     if doubted := frozenset(doubts) - now.excused:
         obstacle = (
             f"no scheduler leads: {'; '.join(sorted({doubts[each] for each in doubted}))}. Start "
@@ -136,6 +139,12 @@ def _etcd_vouches(now: Snapshot) -> bool:
         return False
     agree = all(each.folder.acknowledged <= mark for each in (own, *now.answers))
     return agree and roll_call.count_folders(own, now.answers) > 1
+
+
+def _is_outlived(now: Snapshot) -> bool:
+    """The former name's mark shows work that this folder lacks, perhaps by those it never knew."""
+    mark = now.former_mark
+    return mark is not None and mark.epoch != GIVEN_UP and now.own.folder.lacks(mark)
 
 
 def _unseen_heirs(now: Snapshot, own: Answer) -> dict[Peer, str]:
