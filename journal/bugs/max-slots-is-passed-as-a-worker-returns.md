@@ -1,13 +1,14 @@
-# `--max-slots` is passed by one when a worker returns after its lease has run out
+# `--max-slots` was passed when a worker returned after its lease had run out
 
-Status: open
+Status: fixed
 
 - **Found by:** running again, on crowded cores, the test that found [the first such bug](max-slots-is-passed-when-a-worker-is-cut-off.md)
-- **Showed as:** A user with a maximum of 2 ran 3 tasks for about a second, in 7 of 20 runs. Her two
-  long tasks preferred a worker that was cut off for 7 s, and were killed as its lease ran out. As it
-  returned, another worker started one of them and a short task, and it started the other 0.4 s later.
-- **Cause:** Not traced. `Tenancy.forget` counts the stopped runs only of a worker that is not alive, and
-  a returned worker has fewer `slots` until those have ended. Either may miscount her.
-- **Fix:** None yet. The scheduler alone kept the limit in 112 orders of such a worker's return and
-  its runs' ends, with no quorum of workers.
-- **Test:** None shows it yet.
+- **Showed as:** A user with a maximum of 2 ran 3 tasks, in 7 of 20 runs. Her two long tasks were killed
+  as their worker's lease ran out, and her slots went to another worker. The first then returned, and
+  started one of them again.
+- **Cause:** A returning worker lists the tasks that it has queued again too. The scheduler adopted any that was
+  still to do, though it had stopped counting them with the lease.
+- **Fix:** If their user has a maximum, runs that were no longer counted are recalled at once, and wait for a slot.
+  None of 18 runs then passed it.
+- **Cost:** One round trip before such a task starts again.
+- **Test:** `tests/core/test_lost_slots.py::test_a_run_whose_lease_has_ended_does_not_start_again_beyond_max_slots`

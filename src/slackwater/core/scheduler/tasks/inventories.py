@@ -293,11 +293,14 @@ class Claims:
         is_void = task is not None and (
             self._follows_lost_finish(task) or self._precedence.is_void(task, number)
         )
+        # Its lease has run out, so it would start afresh, in a slot that its user may have filled.
+        is_uncounted = task is not None and task.sent_to is not None and earlier is None
+        is_extra = bool(task and is_uncounted and task.group.session.principal.max_slots)
         if (
             task
             and is_to_do
             and may_go_on
-            and not is_void
+            and not (is_void or is_extra)
             and not self._strays.superseded(task, worker)
         ):
             if (has_original := self._states.reruns.has_original(task)) or is_counted:
@@ -308,7 +311,7 @@ class Claims:
             if has_seceded:
                 self._states.secede(task, worker)
         else:
-            self._strays.found(worker, key, number, not has_seceded, earlier, is_void)
+            self._strays.found(worker, key, number, not has_seceded, earlier, is_void, is_extra)
 
     def _follows_lost_finish(self, task: Task) -> bool:
         """Whether an earlier scheduler began it on an input whose finish was lost in the crash.

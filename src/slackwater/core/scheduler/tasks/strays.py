@@ -85,10 +85,12 @@ class Strays:
         takes_slot: bool,
         earlier: Attempt | None = None,
         is_void: bool = False,
+        is_extra: bool = False,
     ) -> None:
         """A worker is back with a run that can't be adopted. `earlier` is what was known of it.
 
-        One that `is_void` follows tasks that must run again, and those wait for its end.
+        One that `is_void` follows tasks that must run again, and those wait for its end. One that
+        `is_extra` could pass its user's `max_slots`.
         """
         task = self._cluster.tasks.get(key)
         stray = self.add(worker, key, task, takes_slot, number)
@@ -96,7 +98,7 @@ class Strays:
             stray.task, stray.result, stray.stage = earlier.task, earlier.result, earlier.stage
         # Whatever it still did could harm what a later run has written.
         is_superseded = stray.task is not None and self.superseded(stray.task, worker)
-        at_once = is_void or stray.task is None or is_superseded
+        at_once = is_void or is_extra or stray.task is None or is_superseded
         if is_superseded and worker.name not in self._cluster.given_up:
             self.note_given_up([worker.name])  # before the roster has it, as the order may be lost
             self._back.append(worker)
