@@ -10,9 +10,8 @@ Status: fixed
   an ended token takes the present one. Elsewhere, a restored scheduler tries its token on the
   backup's workers before it listens, and exits if they refuse it. With no worker left, it makes
   a new token, unless its operator has given it one. [The options](../tokens.md#after-a-restore).
-- **What no cluster can see:** On a machine with no note, and with none of the backup's workers left,
-  an ended token in `SLACKWATER_TOKEN` looks just like one that never changed. It is then the
-  operator's word, as it would be on an empty folder, and the log says to check it.
+- **Still open:** With no note and none of those workers, [an ended token in `SLACKWATER_TOKEN` is
+  believed](restore-believes-an-ended-token-that-it-is-given.md).
 - **Cost:** A restored scheduler starts up to 3 s later. One that made its own token, and has lost all
   its workers, has a new one.
 - **Test:** `tests/cli/test_ended_tokens.py`

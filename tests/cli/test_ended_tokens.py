@@ -112,3 +112,16 @@ def test_this_machine_remembers_every_token_that_has_ended(keys, given, is_resto
     assert start(keys, given, is_restored=is_restored) == ["new"]
     (another := Keys()).apply(StoredKeys("another cluster's key"))
     assert start(another, given, is_restored=False) == [given]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/restore-believes-an-ended-token-that-it-is-given.md",
+)
+def test_an_ended_token_in_the_environment_stays_ended_with_no_witness(keys, monkeypatch):
+    (later := Keys()).apply(replace(keys.stored, tokens=["new"], ended=[digest_of("old")]))
+    ended_tokens.note_ended(later, "state")
+    ended_tokens._path(keys, "state").unlink()  # as a reboot may
+    monkeypatch.setenv("SLACKWATER_TOKEN", "old")
+    assert "old" not in start(keys, "old")
