@@ -36,11 +36,13 @@ def test_that_is_no_luck_of_the_seed(seed):
     assert night.run(seed=seed, limit=200.0).seconds < 200.0
 
 
-def test_they_fail_for_want_of_room_rather_than_stand_still_for_ever(monkeypatch):
+@pytest.mark.parametrize(("disk", "limit"), [(800 * MIB, 150.0), (900 * MIB, 170.0)])
+def test_they_fail_for_want_of_room_rather_than_stand_still_for_ever(monkeypatch, disk, limit):
+    """On the larger disks the job first gains for longer."""
     monkeypatch.setattr(tuning, "MOST_SETBACKS", 4)
     monkeypatch.setattr(tuning, "STANDSTILL_SECONDS", 0.0)
     with pytest.raises(AssertionError, match=r"NO_ROOM.*no room for second copies"):
-        Night(SPILLING, partial(oldest_every, 4.0), 8, 800 * MIB).run(limit=150.0)
+        Night(SPILLING, partial(oldest_every, 4.0), 8, disk).run(limit=limit)
 
 
 def test_disks_that_slow_down_late_cost_little_more_than_making_their_blocks_again():
