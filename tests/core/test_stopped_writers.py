@@ -128,6 +128,20 @@ def test_one_that_is_never_sent_holds_up_nobody(desk):
     assert left(bob, seconds=4) == []
 
 
+def test_nor_does_one_that_is_given_up_before_its_answer(desk):
+    ann, bob = desk.client(1), desk.client(2)
+    key = write(ann)
+    desk.wait(4)
+    request = bob.pose("writers_ended", targets=OUT, seconds=60, job=0)
+    desk.wait(0.5)
+    assert left(bob, [], job=0) == []
+    say(desk, "a", report(key))
+    ann.say(Ping())
+    desk.wait(1)
+    assert bob.answer(request).value == []
+    assert left(ann, seconds=4) == []
+
+
 def test_a_write_on_a_tasks_own_threads_is_waited_for_until_it_ends(desk):
     ann, bob = desk.client(1), desk.client(2)
     say(desk, "a", Intent(key := ann.submit(), targets=OUT))

@@ -64,25 +64,39 @@ class Writers:
         self._inside = deque[_Write](maxlen=MOST_REMEMBERED)
         self._open: dict[int, float] = {}  # since when each of those tasks has been writing
         self._asked: dict[tuple[Session, int], _Asked] = {}  # by job
+        self._asking: dict[tuple[Session, int], _Asker] = {}  # likewise, until it is answered
         self._awaited: dict[int, set[Job]] = {}  # by the task that waits for them
         engine.intents.on_targets = self._name
 
     def ended(self, session: Session, question: WritersEnded) -> Generator[None, None, list[str]]:
         cluster, job = self._cluster, question.job
         if job is not None and not question.targets:
+            self._asking.pop((session, job), None)  # as after Ctrl-C
             if asked := self._asked.get((session, job)):
                 self._asked[session, job] = _Asked(asked.since, ())
             return []
         own = {session.number, *_lineage(cluster, session_of(question.parent))}
         asker = _Asker(question.targets, question.parent, own, cluster.now, question.announced)
-        while (left := self._first_left(asker)) and cluster.now < asker.since + question.seconds:
+        if job is None:
+            return (yield from self._await(asker, question.seconds))
+        self._asking[session, job] = asker
+        try:
+            left = yield from self._await(asker, question.seconds)
+        finally:
+            if is_wanted := self._asking.get((session, job)) is asker:
+                del self._asking[session, job]
+        if is_wanted and not left:
+            self._asked[session, job] = _Asked(cluster.now, question.targets)
+        return left
+
+    def _await(self, asker: _Asker, seconds: float) -> Generator[None, None, list[str]]:
+        cluster = self._cluster
+        while (left := self._first_left(asker)) and cluster.now < asker.since + seconds:
             records = len(cluster.jobs) + sum(len(each.runs) for each in cluster.workers.values())
             due = cluster.now + LOOK_SECONDS_A_RECORD * records
             yield
             while cluster.now < due:
                 yield
-        if job is not None and not left:
-            self._asked[session, job] = _Asked(cluster.now, question.targets)
         return left
 
     def _name(self, intent: Intent) -> IntentRecorded:
