@@ -4,7 +4,10 @@ One that reaches what its tasks have written means that their work no longer sta
 taken all that work over, the change waits until the scheduler has recorded that the next run must
 start over. Otherwise this run is ended, and the next may start over if the script clears all that
 its tasks have left. To find that out, the rest of the run is a *rehearsal*: its removals are noted
-and left out, and it ends at any other change.
+and left out, and it ends at any other change, or before it sends a task.
+
+A clearing comes too late for what has been read. So a run that reads what an earlier one has left
+can't be followed by one that starts over, and one that has started over is ended before that read.
 
 The driver does this on its own connection, so any thread or program of the script may be the one
 that waits, whatever locks it holds.
@@ -20,12 +23,14 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import CancelledError
 from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path, PurePosixPath
 from typing import Any, NoReturn, Self
 
 import msgspec
 
 from slackwater.client.errors import ClusterError
+from slackwater.client.leftovers import Digests, Leftovers
 from slackwater.protocol import recall
 from slackwater.protocol import scripts as steps
 from slackwater.protocol.base import session_of
@@ -37,14 +42,16 @@ from slackwater.protocol.changes import (
     path_digest,
     reaches,
     taken_from,
-    with_folders,
 )
 from slackwater.system import changes as kinds
 from slackwater.system.writes import LOG_SUFFIXES
 
 REHEARSAL_SECONDS = 10.0  # after its latest removal, as it may be waiting for a file to go
-_REHEARSED = {kinds.REMOVING, kinds.ABSENT, kinds.EMPTYING, kinds.READING, kinds.LISTING}
-_ENDINGS = steps.StartOver, CancelledError, ClusterError, OSError
+_REHEARSED = {
+    *(kinds.REMOVING, kinds.ABSENT, kinds.EMPTYING, kinds.READING, kinds.LISTING),
+    *(kinds.SUBMITTING, kinds.WENT, kinds.MAKING),
+}
+_ENDINGS = steps.StartOver, steps.CannotResume, CancelledError, ClusterError, OSError
 
 Ask = Callable[[steps.Step | recall.Step], Any]
 
@@ -56,24 +63,6 @@ class Rehearsal:
     left_out: set[str] = field(default_factory=set)
 
 
-class Digests:
-    """Of names for the scheduler. One in a folder that is listed needs no place of its own."""
-
-    def __init__(self) -> None:
-        self._known, self._untold = set[bytes](), b""
-
-    def add(self, name: str) -> None:
-        digests = list(map(path_digest, with_folders(os.fsencode(name))))
-        has_room = len(self._known) * len(digests[0]) < steps.MOST_CHANGED
-        if has_room and self._known.isdisjoint(digests):
-            self._known.add(digests[0])
-            self._untold += digests[0]
-
-    def take(self) -> bytes:
-        untold, self._untold = self._untold, b""
-        return untold
-
-
 class Changes:
     def __init__(self, log: Path, key: int, runner: int, permit: steps.Permit, ask: Ask) -> None:
         self.verdict: BaseException | None = None  # that ends the run
@@ -83,7 +72,8 @@ class Changes:
         self.is_resuming = permit.run > 1 and not permit.undone
         self._log, self._key, self._runner, self._ask = log, key, runner, ask
         self._home = os.path.realpath(log.parent) + "/"
-        self._first_run, self._is_undone = permit.first_run, False
+        self._run, self._first_run, self._is_undone = permit.run, permit.first_run, False
+        self._read_first = ""  # something that it has read before it cleared it
         self._sent: dict[int, int] = {}  # the last key of each session
         self._wrote: set[bytes] | None = None if self.is_resuming else set()  # by tasks, if known
         self._inherited: set[bytes] | None = None  # the same, as this run first found it
@@ -94,6 +84,20 @@ class Changes:
         self._cleared = Digests()  # see `steps.Clearing`
         self._gone = Digests()  # of what the runs that no longer stand have left
         self._going = list[str]()  # cleared after its tasks had changed them
+
+    @cached_property
+    def _stale(self) -> Leftovers:
+        """Of the runs that no longer stand."""
+        return Leftovers(lambda: self._left_before(self._first_run))
+
+    @cached_property
+    def _standing(self) -> Leftovers:
+        """Of all earlier runs. It matters while this one resumes."""
+        return Leftovers(lambda: self._left_before(self._run))
+
+    def _left_before(self, run: int) -> steps.Left:
+        step = steps.Leftovers(self._key, self._runner, run)
+        return msgspec.convert(self._ask(step), steps.Left) if run > 1 else {}
 
     def __enter__(self) -> Self:
         self._log.touch()
@@ -176,11 +180,15 @@ class Changes:
             self._clearing = text and text.rstrip("/") + "/"
         elif kind == kinds.LISTING:
             self._listing(os.path.realpath(text) if text.startswith("/") else text)
-        elif kind == kinds.SUBMITTING:
+        elif kind == kinds.SUBMITTING or (kind == kinds.WENT and self._going):
             went, going, self._going = Digests(), self._going, []
             for name in filter(_is_gone, going):
                 went.add(name)
             self._tell_cleared(went=went.take())
+            if self.rehearsal:
+                self.rehearsal.until = time.monotonic() + REHEARSAL_SECONDS
+        elif kind == kinds.MAKING:
+            return not (self.rehearsal and os.path.realpath(text) + "/" in self.rehearsal.left_out)
         elif kind == kinds.ADDING:
             self._tell_cleared(addition(os.fsencode(text)))
         elif kind in (kinds.EMPTYING, kinds.ABSENT):
@@ -192,27 +200,45 @@ class Changes:
             for name in SERVERS, OBJECTS:
                 self._change(kinds.UNCLEAR, name)
         elif kind == kinds.BLIND:
-            if not os.path.basename(text).startswith("ldconfig"):  # as `find_library` asks
-                self._change(kinds.UNCLEAR, "")
-        else:
+            self._change(kinds.UNCLEAR, "")
+        elif kind not in (kinds.SENDING, kinds.WENT):
+            if kind == kinds.REMOVED and text.startswith("/"):  # its bytes live on
+                self._using(text + "/" * os.path.isdir(text))
             self._change(kind, text)
         return not (self.rehearsal and kind == kinds.REMOVING)
 
     def _start_over(self, why: str) -> NoReturn:
         self._tell_cleared()
+        if self._read_first and self._read_first not in why:
+            why += f", and has used {self._read_first} before clearing it"
         raise steps.StartOver(why)
 
     def _reading(self, name: str) -> bool:
         """The script's client knows whether it has come to the tasks that changed this. A database
         stands for its log."""
-        if not self.is_resuming or self.rehearsal:
-            return False
+        name = os.path.realpath(name) if name.startswith("/") else name
+        self._using(name)
+        if not self.is_resuming:
+            return bool(self._stale)
         if self._inherited is None:
             self._inherited = self._written()
-        name = os.path.realpath(name) if name.startswith("/") else name
-        if path_digest(os.fsencode(name)) in self._inherited and not name.endswith(LOG_SUFFIXES):
+        is_logged = not (self.rehearsal or name.endswith(LOG_SUFFIXES))
+        if is_logged and path_digest(os.fsencode(name)) in self._inherited:
             kinds.log_write(str(self._log), kinds.READING, name)
-        return bool(self._inherited)
+        return bool(self._inherited or self._stale)
+
+    def _using(self, name: str) -> None:
+        """It is about to read or move that."""
+        if self._run == 1 or (name.startswith("/") and not os.path.lexists(name)):
+            return
+        if self._stale.has(name):
+            raise steps.CannotResume(
+                f"it has started over, but would use {_printable(name)} before clearing it, which "
+                "its earlier run's tasks have changed. Check its output, which may mix the two"
+            )
+        if self.is_resuming and not self._read_first and self._standing.has(name):
+            self._read_first = _printable(name)
+            self._tell_cleared(addition())
 
     def _listing(self, folder: str) -> None:
         """It would submit only what is left to do, and be given the tasks that did the rest."""
@@ -227,6 +253,10 @@ class Changes:
         """A new run would come too late to what this one clears after its tasks have changed it."""
         if self._is_busy and not self._is_settled(name):
             self._wrote = None
+        if self.is_resuming:
+            self._standing.clear(name)
+        if not self.rehearsal:
+            self._stale.clear(name)
         if path_digest(os.fsencode(name)) not in self._written():
             self._cleared.add(name)
             if self._first_run > 1 and not self.rehearsal:
@@ -237,6 +267,9 @@ class Changes:
             self._going.append(name)
 
     def _tell_cleared(self, added: bytes = b"", went: bytes = b"") -> None:
+        if self.rehearsal:
+            self._standing.sum_up(self._cleared)
+        self._stale.sum_up(self._gone)
         cleared, gone = self._cleared.take(), (self._gone.take() + went)[: steps.MOST_CHANGED]
         if cleared or added or gone:
             self._ask(steps.Clearing(self._key, self._runner, cleared, added, gone))
@@ -257,6 +290,7 @@ class Changes:
             self._note_cleared(path := path.rstrip("/") + "/" if is_folder else path)
         elif kind == kinds.NEW and self._first_run > 1:
             self._gone.add(path)
+            self._stale.clear(path)
         if self._is_undone:
             return
         names = path, *map(str, PurePosixPath(path).parents)  # a task may have moved one of those

@@ -112,6 +112,18 @@ class Leftover(_Step):
     run: Count
 
 
+class Leftovers(_Step):
+    """Gives `Left`, for the runs before that one."""
+
+    key: Key
+    runner: Key
+    run: Count
+
+
+# The digests of what is still to be cleared, by those of the folders above it, the nearest first.
+Left = dict[bytes, bytes]
+
+
 class Changing(_Step):
     """It is about to change something, which a task that has yet to end may have changed."""
 
@@ -133,6 +145,7 @@ Step = (
     | Clearing
     | Changing
     | Leftover
+    | Leftovers
 )
 
 

@@ -24,6 +24,9 @@ ANSWERED = ord("Q")  # only in the log: a query, with the version of its answer
 ADDING = ord("D")  # with a folder that `to_parquet` is to add files to
 LISTING = ord("L")  # with a folder that it is about to list
 SUBMITTING = ord("T")  # so that what it has cleared is on record before the tasks
+WENT = ord("Z")  # likewise, once a folder has been removed
+SENDING = ord("G")  # tasks that no earlier run has finished
+MAKING = ord("K")  # with a folder that is there already. It counts as made if the answer is no
 UNCLEAR = ord("M")  # a change that may or may not clear what was there
 CONNECTING = ord("P")  # with the process, which may be a program that clears a bucket or a table
 BLIND = ord("B")  # with a program that it is starting, of which the gate will see nothing
@@ -34,7 +37,7 @@ START_OVER = ord("O")  # with the reason. It is never answered
 
 def tell_driver(kind: int, text: str = "") -> bool:
     """Returns its answer."""
-    entry, waits = bytes([kind]) + os.fsencode(text), kind not in (CLEARING, SUBMITTED, CAUGHT_UP)
+    entry, waits = bytes([kind]) + os.fsencode(text), kind not in (CLEARING, SUBMITTED)
     if (error := _gate().slackwater_tell_driver(entry, waits)) > 0:
         raise OSError(error, f"this script's driver did not answer: {os.strerror(error)}")
     return not error

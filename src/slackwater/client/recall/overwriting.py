@@ -16,7 +16,7 @@ from typing import Any, Protocol
 
 from slackwater.dask_compat.diverting import divert
 from slackwater.dask_compat.exchanges.switch import is_on
-from slackwater.system.changes import ADDING, CLEARING, EMPTYING, REMOVING, tell_driver
+from slackwater.system.changes import ADDING, CLEARING, EMPTYING, REMOVING, WENT, tell_driver
 
 
 class Run(Protocol):
@@ -43,11 +43,13 @@ def install(run: Run, module: Any) -> None:
 
 def remove_tree(original: Any, path: Any, *args: Any, **kwargs: Any) -> Any:
     """The gate would show only the files that are there now."""
-    if kwargs.get("dir_fd") is None and not os.path.islink(path):
-        tell_driver(EMPTYING, name := _name_of(os.fsdecode(path)))
-        if not tell_driver(REMOVING, name):
-            return None
-    return original(path, *args, **kwargs)
+    if kwargs.get("dir_fd") is not None or os.path.islink(path):
+        return original(path, *args, **kwargs)
+    tell_driver(EMPTYING, name := _name_of(os.fsdecode(path)))
+    if tell_driver(REMOVING, name):
+        original(path, *args, **kwargs)
+        tell_driver(WENT)
+    return None
 
 
 def watch_s3fs(module: Any) -> None:

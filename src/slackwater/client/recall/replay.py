@@ -32,6 +32,7 @@ from slackwater.system.changes import (
     EMPTYING,
     READING,
     REMOVED,
+    SENDING,
     START_OVER,
     SUBMITTED,
     SUBMITTING,
@@ -115,6 +116,8 @@ class Replay:
         return msgspec.convert(session.ask("recall", {"step": AtRisk(self.script)}), Changed).wrote
 
     def sign(self, submit: Submit) -> None:
+        if self._resumes:
+            tell_driver(SENDING)
         tell_driver(SUBMITTED, str(max(task.key for task in submit.tasks)))
         with self.lock:
             submit.script, submit.run = self.script, self.run
@@ -193,6 +196,7 @@ def records(session: Session, steps: int) -> bool:
     if not is_recorded:
         current.stop_looking(session)
         tell_driver(SUBMITTING)
+        tell_driver(SENDING)
     if (overwrite := overwriting.pending.get()) and not current.is_looking:
         overwrite.go_ahead()
     return is_recorded
@@ -245,7 +249,7 @@ def note_shared(step: Any, is_queued: bool) -> None:
 
 def note_reading(name: str) -> None:
     """Of a variable, a queue, an event or a dataset."""
-    if current is not None and current.is_looking:
+    if current is not None and current.run > 1:
         tell_driver(READING, shared(name))
 
 

@@ -86,8 +86,10 @@ class KeptWork:
                     raise self._refused[0]
 
     def _serve(self, inbox: socket.socket) -> None:
-        """A program that gets no answer kills itself."""
+        """A program that gets no answer kills itself. One that the gate can't see never starts."""
         for kind, text, pipes in kinds.entries_at(inbox):
+            if kind == kinds.BLIND:
+                self._refused.append(WouldUndo(f"anything, through {text}", False))
             if kind in (*_CLEARING, kinds.APPENDED):
                 is_refused = self._refuses_file(os.fsencode(text), kind in _CLEARING)
             elif kind == kinds.WRITTEN:
@@ -95,7 +97,8 @@ class KeptWork:
             else:
                 is_refused = kind == kinds.CONNECTING and self._refuses([SERVERS, OBJECTS], False)
             for pipe in pipes:
-                os.close(pipe) if is_refused else kinds.answer(pipe, kind != kinds.READING)
+                is_yes = kind not in (kinds.READING, kinds.BLIND)
+                os.close(pipe) if is_refused else kinds.answer(pipe, is_yes)
 
 
 def _names_of(path: str) -> list[str]:

@@ -6,6 +6,7 @@ It starts over only if nothing would be left of what its tasks have done.
 from __future__ import annotations
 
 from collections.abc import Iterator
+from itertools import chain
 from operator import itemgetter
 from typing import Any
 
@@ -18,9 +19,10 @@ from slackwater.core.state.records import Job, Task
 from slackwater.core.state.stored import Shelf
 from slackwater.protocol.base import Cause
 from slackwater.protocol.changes import addition, additions_in, digests_in, packed_addition, reaches
-from slackwater.protocol.scripts import MOST_CHANGED
+from slackwater.protocol.scripts import MOST_CHANGED, Left
 
 _MOST_GONE = 4096
+_MOST_CLEARED = 2 * MOST_CHANGED  # so a rehearsal has room, whatever the first run has cleared
 _MEANWHILE = "it had changed files or objects that its tasks may have been writing"
 
 
@@ -56,7 +58,7 @@ class Resuming:
     def clearing(self, key: int, digests: bytes, added: bytes = b"", gone: bytes = b"") -> None:
         """What there is no room for counts as never cleared."""
         script = self._rows[key]
-        cleared = b"".join(dict.fromkeys(digests_in(script.cleared + digests)))[:MOST_CHANGED]
+        cleared = b"".join(dict.fromkeys(digests_in(script.cleared + digests)))[:_MOST_CLEARED]
         added = script.added if added in script.added else script.added + added
         added = added if len(added) < MOST_CHANGED else addition()
         times = script.gone | dict.fromkeys(digests_in(gone), self._cluster.now)
@@ -93,12 +95,22 @@ class Resuming:
 
     def leftover(self, key: int, run: int, cleared: set[bytes]) -> str:
         """A task before that run with a change that is neither gone nor among those."""
+        left = (task.name for task, its in self._left(key, run) if cleared.isdisjoint(its))
+        return next(left, "")
+
+    def leftovers(self, key: int, run: int) -> Left:
+        script, found = self._rows[key], dict[bytes, list[bytes]]()
+        unrecorded = filter(script.gone.keys().isdisjoint, additions_in(script.added))
+        for each in filter(None, chain(map(itemgetter(1), self._left(key, run)), unrecorded)):
+            found.setdefault(b"".join(each[1:]), []).append(each[0])
+        return {folders: b"".join(its) for folders, its in found.items()}
+
+    def _left(self, key: int, run: int) -> Iterator[tuple[Task, list[bytes]]]:
         record, gone = self._durable.named.records.get(key), self._rows[key].gone
         batches = [each for each in (record.batches.values() if record else ()) if each.run < run]
         for named, task, changes in self._changes(batches):
-            if not any(each in cleared or gone.get(each, 0) > named.at for each in changes):
-                return task.name
-        return ""
+            if not any(gone.get(each, 0) > named.at for each in changes):
+                yield task, changes
 
     def _changes(self, batches: list[NamedBatch]) -> Iterator[tuple[NamedBatch, Task, list[bytes]]]:
         """Each as in `additions_in`. An append of Dask's may have been made and not reported."""

@@ -76,6 +76,9 @@ class Scripts:
             case steps.Leftover(key, runner, run):
                 self._check_runner(key, runner)
                 return self.drivers.resuming.leftover(key, run, set())
+            case steps.Leftovers(key, runner, run):
+                self._check_runner(key, runner)
+                return self.drivers.resuming.leftovers(key, run)
             case steps.Changing(key, runner, digests):
                 self._check_runner(key, runner)
                 self.drivers.resuming.changing(key, digests)
