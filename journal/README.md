@@ -33,6 +33,7 @@ since. Many end with "The rules in detail", which is kept current. [The docs](..
 | [resuming-scripts](resuming-scripts.md) | A restarted script resumes whole, or starts over whole | |
 | [a-job-carries-its-modules](a-job-carries-its-modules.md) | Sending a job's own modules along with it | |
 | [cache-asks-the-workers](cache-asks-the-workers.md) | The workers' packages, and a folder's objects, in a cached name | |
+| [what-a-job-has-imported](what-a-job-has-imported.md) | Failing a job whose tasks ran two versions of a module | |
 
 ## The scheduler
 
@@ -66,6 +67,7 @@ since. Many end with "The rules in detail", which is kept current. [The docs](..
 | [one-verdict](one-verdict.md) | One account and one verdict for each machine | |
 | [spare-runs](spare-runs.md) | Making a kept part again for a late machine | |
 | [crawling-machines](crawling-machines.md) | Tasks on a machine that crawls | |
+| [several-faults-at-once](several-faults-at-once.md) | Two sick machines, and power cuts during a write, on real machines | |
 
 ## Copies and spilling
 
@@ -90,6 +92,7 @@ since. Many end with "The rules in detail", which is kept current. [The docs](..
 | [store](store.md) | A holder that outlasts workers | |
 | [many-small-inputs](many-small-inputs.md) | Fetching tiny inputs from hundreds of workers | |
 | [several-tables](several-tables.md) | Hot tables that don't fit together | |
+| [sick-spill-disks](sick-spill-disks.md) | A spill disk that is full, fails or hangs | |
 
 ## Joins, sorts and rechunks
 
@@ -139,6 +142,7 @@ since. Many end with "The rules in detail", which is kept current. [The docs](..
 | [script-classes](script-classes.md) | Copies of a class that a script defines | |
 | [uneven-tasks](uneven-tasks.md) | Rare heavy tasks, leaks, and workers with many slots | |
 | [tasks-that-wait](tasks-that-wait.md) | Tasks that wait for tasks | |
+| [guests](guests.md) | Children of a task that waits beside a tied plugin | |
 | [python-versions](python-versions.md) | Which Pythons to admit | What it says of `RLIMIT_DATA`, by [waiting-for-memory](waiting-for-memory.md) |
 | [paging](paging.md) | Paging a task's own memory | |
 | [object-storage](object-storage.md) | Keeping cores busy on object storage | |

@@ -12,7 +12,8 @@ slots. Every row was right, and no node passed its cap.
 |---|---|---|
 | The lake night, at `f43af7d2` | 17.3, 17.6, 19.8 | 17.4, 19.1, 18.4 |
 | The same at `00d641be`, on a busier host | 23.2, 20.6, 28.5 | 22.4, 24.5, 20.5 |
-| 49,000 small tasks on 16 workers, likewise | 14.7, 5.2, 7.3 | 5.9, 4.7, 7.8 |
+| The same at `bad09a00` | 19.4, 19.1, 20.1, 18.1 | 18.3, 17.2, 18.4, 18.8 |
+| 49,000 small tasks on 16 workers, at `00d641be` | 14.7, 5.2, 7.3 | 5.9, 4.7, 7.8 |
 
 Each median is inside the release's range, so no cost is shown. These runs could not show one of 5%.
 
