@@ -6,7 +6,7 @@ import math
 import re
 
 from faults.generations import DESTROYING, could_return
-from faults.plan import FORGETTING, SICKNESSES, SILENCES, Fault
+from faults.plan import FORGETTING, SICKNESSES, SILENCES, Fault, Plan
 from faults.record import Injected, Outcome, Record
 from slackwater.protocol.clients import Submit
 from slackwater.protocol.tasks import Run
@@ -55,6 +55,11 @@ def excuses(record: Record, outcome: Outcome) -> set[str]:
     if outcome.kind in _LOCKING and any(fault.seconds > SILENT_SECONDS for fault in faults):
         allowed.add("HolderSilent")
     return allowed
+
+
+def may_refuse_retirement(plan: Plan, worker: str, complaint: str) -> bool:
+    has_actor = plan.work == "actors" and f"is an actor, so it can't leave {worker}:" in complaint
+    return has_actor or len(plan.faults) > 1
 
 
 def _may_have_lost_actor(record: Record, outcome: Outcome, before: list[Injected]) -> bool:

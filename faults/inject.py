@@ -20,6 +20,7 @@ import msgspec
 from faults.cluster import Cluster
 from faults.damage import damage_spill_folder, damage_state_folder
 from faults.disks import DiskFaults
+from faults.excuses import may_refuse_retirement
 from faults.network import Way
 from faults.plan import (
     CLIENTS,
@@ -139,9 +140,9 @@ class Injector:
         words = "retire", fault.victim, f"--address=tcp://{await cluster.gate(CLIENTS[0])}"
         command = await cluster.launcher.start("operator", "slackwater", *words)
         status = await command.exit_status(RETIRE_SECONDS)
-        plan = self._record.plan
-        must_succeed = len(plan.faults) == 1 and plan.work != "actors"  # which keep their worker
-        if status is None or (status and must_succeed):
+        complaint = (cluster.launcher.folder / "logs" / command.name).read_text(errors="replace")
+        may_fail = may_refuse_retirement(self._record.plan, fault.victim, complaint)
+        if status is None or (status and not may_fail):
             self._record.violate("drain", f"retiring {fault.victim} ended with status {status}")
         left = await process.exit_status(3 if status else EXIT_SECONDS)
         if left or (left is None and status == 0):

@@ -277,9 +277,7 @@ async def _await_tidy(cluster: Cluster) -> None:
             w
             for w in status["workers"]
             if w["state"] != "running"
-            if not (
-                w["paused"].startswith(SICK) and is_suspended(record, hosts[w["name"]], now, now)
-            )
+            if not (w["paused"].startswith(SICK) and is_suspended(record, hosts[w["name"]], now))
         ]
         left = {
             "tasks": status["tasks"],

@@ -3,12 +3,13 @@
 from __future__ import annotations
 
 import math
+from bisect import bisect
 from collections import defaultdict, deque
 from collections.abc import Iterator
 from statistics import median, median_high
 
 from faults.record import Injected, Link, Record, Said
-from faults.suspensions import is_suspended
+from faults.suspensions import terms_between
 from slackwater.config.limits import INLINE_BYTES
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Fence
@@ -23,6 +24,7 @@ QUEUED_SECONDS = 10.0  # from the decision until the task is sent
 LOGGED_SECONDS = 0.1  # by which a verdict may be logged after its first orders
 STARVED_SECONDS = 7.0  # 8 in the docs, less the count in which the fault began
 TIMED_SECONDS = 1.0  # likewise 2, if its own fetches show it
+REVIEW_SECONDS = 3.0  # by which a verdict may follow the report that timed a link
 CRAWLED_SECONDS = 3.0  # that a running task must have lost before it leaves
 CUTS = ["cut-peers", "part-peers"]
 SLOWING = ["slow-disk", "slow-link", "slow-cpu"]
@@ -63,7 +65,7 @@ class Stranded:
         ] = {}  # under which fault of its own, and when
         self._fetching: dict[tuple[Link, int], str] = {}  # from which machine
         self._timed_sick = defaultdict[str, float](lambda: -math.inf)  # however little is on it
-        self._timed_link = defaultdict[str, float](lambda: -math.inf)  # by its own fetches
+        self._timed_link = defaultdict[str, list[float]](list)  # whenever its fetches showed it
         self._sent = defaultdict[Link, set[int]](set)  # its unfinished tasks
         self._sent_at: dict[tuple[Link, int], float] = {}
         self._busy_since: dict[Link, float] = {}
@@ -134,7 +136,7 @@ class Stranded:
                 self._link_rates[link] = message.network_rate
                 for host in set(self._hosts.values()):
                     if self._fetches_slowly(host, said.at):
-                        self._timed_link[host] = said.at
+                        self._timed_link[host].append(said.at)
                 (counts := self._sending[link]).append((said.at, message.sent))
                 while counts[0][0] < said.at - STRANDED_SECONDS:
                     counts.popleft()
@@ -193,10 +195,15 @@ class Stranded:
         )
         fault, awaited = self._awaited.get(host, (None, -math.inf))
         lasted = min(now, fault.over) - fault.began if fault else 0.0
-        proof = TIMED_SECONDS if self._timed_link[host] > lately else STARVED_SECONDS
-        by_verdict = awaited > lately and lasted >= proof
-        is_given_up = is_suspended(self._record, host, lately, now + LOGGED_SECONDS)
-        return by_disk or (is_given_up and (by_exchange or by_verdict))
+        terms = terms_between(self._record, host, lately, now + LOGGED_SECONDS)
+        is_timed = any(self._was_timed(host, each.at) for each in terms)
+        by_verdict = awaited > lately and lasted >= (TIMED_SECONDS if is_timed else STARVED_SECONDS)
+        return by_disk or (bool(terms) and (by_exchange or by_verdict))
+
+    def _was_timed(self, host: str, verdict: float) -> bool:
+        """As sick, when it was suspended. What shows only later is no ground for that."""
+        times = self._timed_link[host]
+        return bisect(times, verdict - REVIEW_SECONDS) < bisect(times, verdict + LOGGED_SECONDS)
 
     def _stranded_takers(self, key: int, now: float) -> set[int]:
         """The stranded results that are made from one which is gone, through others that are."""

@@ -51,9 +51,13 @@ def terms(record: Record, host: str) -> list[tuple[Suspension, float]]:
     return found
 
 
-def is_suspended(record: Record, host: str, since: float, until: float) -> bool:
-    """At some time in between."""
-    return any(each.at <= until and since < end + LATE_SECONDS for each, end in terms(record, host))
+def terms_between(record: Record, host: str, since: float, until: float) -> list[Suspension]:
+    """Those that stood at some time in between."""
+    return [e for e, end in terms(record, host) if e.at <= until and since < end + LATE_SECONDS]
+
+
+def is_suspended(record: Record, host: str, now: float) -> bool:
+    return bool(terms_between(record, host, now, now))
 
 
 def check_suspensions(record: Record) -> Iterator[Violation]:

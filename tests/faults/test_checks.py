@@ -7,6 +7,7 @@ import pytest
 
 from faults.checks import check
 from faults.copies import check_copies, check_exchanges
+from faults.excuses import may_refuse_retirement
 from faults.plan import Fault, NodePlan, Plan
 from faults.record import Call, Injected, Link, Outcome, Record, Said, Suspension
 from faults.suspensions import check_suspensions, is_suspended, read_suspensions
@@ -854,7 +855,7 @@ def test_a_logged_suspension_has_a_term_which_a_reconnection_does_not_lengthen()
     log = "\n".join(line.format(at, verdicts.SICK, verdicts.SLOW) for at in (0, 20, 50))
     record.suspensions = read_suspensions(record, log)
     times = [record.suspensions[0].at + after for after in (-1, 25, 40, 100, 115)]
-    assert [is_suspended(record, "host-a", at, at) for at in times] == [0, 1, 0, 1, 0]
+    assert [is_suspended(record, "host-a", at) for at in times] == [0, 1, 0, 1, 0]
 
 
 @pytest.mark.parametrize(("others", "expected"), [(300, []), (30, ["needless-run"])])
@@ -865,3 +866,34 @@ def test_a_link_that_was_timed_as_sick_stays_so_when_it_has_slowed_its_readers(o
     story.say(story.b, workers.Health(network_rate=3 * MIB), workers.Awaited(["host-a:1"], []))
     story.remakes()
     assert story.broken() == expected
+
+
+@pytest.mark.parametrize(
+    ("timed", "suspended", "expected"),
+    [(1, 2, []), (1, 5, ["needless-run"]), (4, 2, ["needless-run"])],
+)
+def test_a_link_must_be_timed_as_sick_when_it_is_suspended(timed, suspended, expected):
+    story = Sick("slow-link")
+    story.record.suspensions.append(Suspension(suspended, "host-a", verdicts.SLOW))
+    story.now = timed
+    story.say(story.a, workers.Health(network_rate=3 * MIB))
+    story.say(story.b, workers.Health(network_rate=300 * MIB))
+    story.now = 5.5
+    story.say(story.b, workers.Awaited(["host-a:1"], []))
+    story.remakes(0, is_suspended=False)
+    assert story.broken() == expected
+
+
+@pytest.mark.parametrize(
+    ("work", "faults", "text", "is_allowed"),
+    [
+        ("actors", 1, "Ledger-1 is an actor, so it can't leave a: release it first", True),
+        ("actors", 1, "Ledger-1 is an actor, so it can't leave ab: release it first", False),
+        ("actors", 1, "no other worker has room for what a holds", False),
+        ("graphs", 1, "Ledger-1 is an actor, so it can't leave a: release it first", False),
+        ("graphs", 2, "no other worker has room for what a holds", True),
+    ],
+)
+def test_only_an_actor_or_another_fault_keeps_a_worker(work, faults, text, is_allowed):
+    plan = replace(Story().record.plan, work=work, faults=[Fault(0, "retire", "a", "", 0)] * faults)
+    assert may_refuse_retirement(plan, "a", text) == is_allowed
