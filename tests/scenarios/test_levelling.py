@@ -3,6 +3,7 @@
 from collections import Counter
 from functools import partial
 
+import pytest
 from scenarios.stage import Stage, on
 
 from benchmarks.placement import PACE
@@ -42,7 +43,14 @@ def test_a_machine_gives_large_parts_though_each_of_its_workers_has_few(monkeypa
     assert levelled.scored < 0.98 * fleet_lake.run_night(machines=3).scored
 
 
-def test_one_early_machine_is_sent_no_more_than_its_link_carries():
+@pytest.mark.parametrize(
+    ("counts", "slowed", "seconds"),
+    [
+        ((70, 90, 90, 90, 140, 140, 140), {}, 6.0),  # all are found late at once
+        ((100, *[130] * 6), {"w4": 1.4, "w5": 1.7, "w6": 2.0}, 8.0),  # or each in its turn
+    ],
+)
+def test_one_early_machine_is_sent_no_more_than_its_link_carries(counts, slowed, seconds):
     stage, scores = Stage(0, link_rate=2e6), []
     for index in range(7):
         stage.add_worker(f"w{index}", f"m{index}", 2 * GIB, slots=4)
@@ -50,19 +58,18 @@ def test_one_early_machine_is_sent_no_more_than_its_link_carries():
     stage.cluster.network_rate = 2e6  # as earlier copies would have shown
 
     def program(client):
-        counts = 100, *[130] * 6
         homes = [f"w{index}" for index, count in enumerate(counts) for _ in range(count)]
         parts = [client.task("read", size=8 * MIB, options=on(each)) for each in homes]
         client.submit(parts, parts)
         yield from client.wait(parts)
-        for name, times in ("w4", 1.4), ("w5", 1.7), ("w6", 2.0):  # each is found late in its turn
+        for name, times in slowed.items():
             stage.cause.slow_tasks(name, times)
         scores.extend(client.task("score", [each], seconds=0.4) for each in parts)
         yield from shapes.finish(client, scores)
 
     stage.add_client(program)
     assert stage.run_until(lambda: scores, 60)
-    stage.run_for(8.0)  # so no worker is idle yet
+    stage.run_for(seconds)  # so no worker is idle yet
     tasks = [each for each in stage.cluster.tasks.values() if each.worker and each.deps]
     awaited = Counter(each.worker for each in tasks if each.deps[0].key not in each.worker.held)
     assert 0 < max(awaited.values()) <= 2
