@@ -17,6 +17,7 @@ from slackwater.core.scheduler.base.tuning import (
 from slackwater.core.scheduler.placement import Placements
 from slackwater.core.scheduler.placement.constraints import eligible, tied_to
 from slackwater.core.scheduler.placement.reservations import Reservations
+from slackwater.core.scheduler.placement.rooms import room_of
 from slackwater.core.scheduler.tasks.failures import Failures
 from slackwater.core.scheduler.tasks.inventories import Claims
 from slackwater.core.scheduler.tasks.lifecycle import Lifecycle
@@ -154,6 +155,7 @@ class Membership:
         cluster.hosts[host] += 1
         cluster.domains.joined(worker)
         cluster.slots += worker.slots
+        cluster.most_room = max(cluster.most_room, room_of(worker))  # until the next survey
         is_second_zone = cluster.domains.zones[worker.zone] == 1 and len(cluster.domains.zones) == 2
         if is_second_zone or (cluster.hosts[host] == 1 and len(cluster.hosts) == 2):
             cluster.weaken_replicated()
