@@ -12,8 +12,8 @@ from slackwater.core.worker.events import Signal
 from slackwater.core.worker.paging import COARSE, LEAST_WINDOW, THRASHING_SECONDS
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Options
-from slackwater.protocol.memory import NeedMemory, Paged, Window
-from slackwater.protocol.slots import InputsCopied, NeedDisk, Raised, Secede
+from slackwater.protocol.memory import Holding, NeedMemory, Paged, Window
+from slackwater.protocol.slots import InputsCopied, NeedDisk, Raised, Result, Secede
 from slackwater.protocol.tasks import Done, Erred, Outgrown, Run
 from tests.core.desk import Desk
 from tests.core.test_admission import Busy
@@ -296,3 +296,25 @@ def test_a_paged_task_is_not_stopped_for_one_that_could_be_paged_too():
         node.now += 0.5
         node.tell(Signal.TICK)
     assert node.window(0) and node.window(1) and not node.take(Erred)
+
+
+def test_a_worker_that_has_just_joined_counts_as_larger():
+    desk = Desk()
+    desk.worker("small")
+    desk.wait(1)
+    desk.worker("large", process=2, memory_limit=4 * GIB)
+    desk.client(1).submit(options=Options(workers=["small"]))
+    (run,) = desk.heard("small", Run)
+    assert run.room_elsewhere > 3 * GIB
+
+
+@pytest.mark.parametrize(("may_have_acted", "running"), [(False, [3, 4]), (True, [3])])
+def test_large_tasks_take_turns_if_their_like_could_not_have_started_again(may_have_acted, running):
+    """Its result has no mark, as when it has only used a plain socket."""
+    node = Pages(slots=2)
+    for key in range(1, 5):
+        node.run(key)
+    assert node.grows(0, 700)
+    node.says(0, Holding(10 * MIB, 700 * MIB, 0, may_have_acted), Result(1, 1, 0.1, b"x"))
+    node.finishes(1)
+    assert node.running == running

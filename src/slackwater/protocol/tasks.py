@@ -210,9 +210,10 @@ STOPPED_FOR_MEMORY = "was stopped, because its worker had no room"
 
 def effect_not_repeated(failure: Failure) -> Failure:
     text = (
-        f"{failure.text}. It, or a task that it submitted, had had a side effect, so it was "
-        "not started again. Give it resources that keep other tasks off its worker or, if that "
-        "may be done twice, give it retries or annotate it repeatable"
+        f"{failure.text}. It, or a task that it submitted, had had a side effect, or had used a "
+        "connection that may have carried one, so it was not started again. Give it resources "
+        "that keep other tasks off its worker or, if that may be done twice, give it retries or "
+        "annotate it repeatable"
     )
     return Failure(failure.cause, text, task=failure.task)
 

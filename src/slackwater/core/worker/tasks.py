@@ -287,7 +287,7 @@ class Tasks:
         # What the process keeps, such as a cached model, is not the task's.
         scratch = slot.pager.size if slot.pager else slot.peak - slot.held
         paged = slot.pager.cost(self._store.now) if slot.pager else None
-        if result.had_effect and not run.may_start_again:
+        if (result.had_effect or task.had_effect) and not run.may_start_again:
             scratch = self.acting.learn(slot, run.group, scratch, copy.size)
         if result.keeps:  # before its process is idle, when it could be replaced
             copy.stays = result.stays
