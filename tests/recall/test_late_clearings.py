@@ -40,12 +40,22 @@ def test_nor_by_a_run_that_starts_over_at_once(night, tmp_path):  # noqa: F811
     assert (tmp_path / "rows").read_text() == "head row end "
 
 
+def test_nor_by_a_task(night, tmp_path):  # noqa: F811
+    (tmp_path / "rows").write_text("head ")
+    first = "rows.write_text(client.submit(rows.read_text).result())"
+    night(USES_THEN_CLEARS.format(first, ""), status=125, says=STARTS_OVER)
+    assert (tmp_path / "rows").read_text() == "head row "
+
+
 @pytest.mark.parametrize("clearing", ["clear()", "client.run(clear)"])
 def test_it_may_read_what_has_been_cleared_and_written_again(night, tmp_path, clearing):  # noqa: F811
     (tmp_path / "rows").write_text("old ")
     first = f"clear = lambda: rows.write_text('head '); {clearing}"
     night(
-        USES_THEN_CLEARS.format(first, "assert rows.read_text() == 'head row '"), says=STARTS_OVER
+        USES_THEN_CLEARS.format(
+            first, "assert rows.read_text() == client.submit(rows.read_text).result()"
+        ),
+        says=STARTS_OVER,
     )
 
 

@@ -128,6 +128,7 @@ class Changes:
             self._start_over("it has ended before it came to all its tasks that had side effects")
         if not code and self._first_run > 1:
             self._tell_cleared()
+            self._check_tasks_reads()
             if name := self._ask(steps.Leftover(self._key, self._runner, self._first_run)):
                 raise steps.CannotResume(
                     f"it has started over and ended, but has not cleared what the task {name} had "
@@ -240,6 +241,13 @@ class Changes:
             self._read_first = _printable(name)
             self._tell_cleared(addition())
 
+    def _check_tasks_reads(self) -> None:
+        if name := self._ask(steps.Misread(self._key, self._runner)):
+            raise steps.CannotResume(
+                f"it has started over, but the task {name} has read what the earlier run's tasks "
+                "had left, before that was cleared. Check its output, which may mix the two"
+            )
+
     def _listing(self, folder: str) -> None:
         """It would submit only what is left to do, and be given the tasks that did the rest."""
         if self.is_resuming and path_digest(taken_from(os.fsencode(folder))) in self._written():
@@ -255,8 +263,8 @@ class Changes:
             self._wrote = None
         if self.is_resuming:
             self._standing.clear(name)
-        if not self.rehearsal:
-            self._stale.clear(name)
+        if not self.rehearsal and self._stale.clear(name):
+            self._check_tasks_reads()
         if path_digest(os.fsencode(name)) not in self._written():
             self._cleared.add(name)
             if self._first_run > 1 and not self.rehearsal:

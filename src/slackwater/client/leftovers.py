@@ -58,9 +58,11 @@ class Leftovers:
     def __bool__(self) -> bool:
         return bool(self._left)
 
-    def clear(self, name: str) -> None:
-        if self._strike(name):
+    def clear(self, name: str) -> bool:
+        """Returns whether any was there."""
+        if was_left := self._strike(name):
             self._cleared.append(name)
+        return was_left
 
     def _strike(self, name: str) -> bool:
         own, *above = _digests_of(name)

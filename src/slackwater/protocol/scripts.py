@@ -124,6 +124,13 @@ class Leftovers(_Step):
 Left = dict[bytes, bytes]
 
 
+class Misread(_Step):
+    """Gives the name of a task that has read what a run that no longer stands had left, or ""."""
+
+    key: Key
+    runner: Key
+
+
 class Changing(_Step):
     """It is about to change something, which a task that has yet to end may have changed."""
 
@@ -146,6 +153,7 @@ Step = (
     | Changing
     | Leftover
     | Leftovers
+    | Misread
 )
 
 

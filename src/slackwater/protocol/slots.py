@@ -105,6 +105,7 @@ class Execute(Message):
     equipment: Equipment | None = None  # unless it is ONE_SLOT
     submitted: float = 0.0  # on the monotonic clock
     host: int = 0  # the task whose guest it is: see `task.guests`
+    lists_reads: bool = False  # as in Run
 
 
 class Take(Message):
@@ -252,6 +253,7 @@ class Result(Message):
     wrote: bytes = b""  # as in Done
     uncovered: str = ""  # as in Done
     imported: Imports | None = None  # as in Done
+    read: bytes = b""  # as in Done
 
 
 class Raising(Message):

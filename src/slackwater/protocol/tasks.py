@@ -68,6 +68,7 @@ class Run(Message):
     is_optional: bool = False  # a spare run, or an input for those. For whoever reads the wire
     elders: tuple[int, ...] = ()  # whose guest it may be: see `task.guests`
     host: int = 0  # one of those, once the worker has chosen
+    lists_reads: bool = False  # see `Done.read`
 
 
 class Recall(Message):
@@ -151,6 +152,7 @@ class Done(Message):
     wrote: bytes = b""  # the `path_digest` of each file or object that it made, changed or removed
     uncovered: str = ""  # what it did that its `Cover` lacks, as in "looked at ..."
     imported: Imports | None = None  # unless its process has just told of the same ones
+    read: bytes = b""  # in a script's later run: digests of the files and folders that it read from
 
 
 class Outgrown(Record):

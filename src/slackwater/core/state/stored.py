@@ -207,6 +207,7 @@ class StoredScript(Struct, array_like=True):
     cleared: bytes = b""  # these three are as in `protocol.scripts.Clearing`
     added: bytes = b""
     gone: dict[bytes, float] = {}  # each with the latest time
+    misread: str = ""  # see `protocol.scripts.Misread`
 
 
 class StoredCache(Struct, array_like=True):

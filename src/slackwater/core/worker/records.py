@@ -150,7 +150,7 @@ class Task(Struct, gc=False, eq=False):
         order.logs, order.repeatable, order.fence = run.logs, run.repeatable, run.fence
         order.repeats, order.progress, order.submitted = run.repeats, run.progress, self.submitted
         order.group, order.rings = run.group, run.urgent or run.depth > 0
-        order.host = run.host
+        order.host, order.lists_reads = run.host, run.lists_reads
         if run.devices or run.slots > 1:
             order.equipment = run.slots, run.devices
         is_known = run.size_hint and not self.reasons

@@ -68,7 +68,7 @@ class Reports:
             self.add_script_end(ended)
 
     def add_finish(self, done: Done) -> None:
-        size = len(done.data or b"") + len(done.progress) + len(done.wrote)
+        size = len(done.data or b"") + len(done.progress) + len(done.wrote) + len(done.read)
         self._place += REPORT_BYTES + size
         self.finished.append(done)
         self._places.append(self._place)

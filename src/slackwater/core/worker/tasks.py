@@ -331,6 +331,7 @@ class Tasks:
             wrote=result.wrote,
             uncovered=result.uncovered,
             imported=result.imported,
+            read=result.read,
         )
         self.reports.add_finish(done)
         self._outbox.append(done)

@@ -36,7 +36,7 @@ from slackwater.protocol.changes import (
     with_folders,
 )
 from slackwater.protocol.slots import stand_ins_of
-from slackwater.system import listings, writes
+from slackwater.system import listings, sources, writes
 from slackwater.system.gate_page import GATE_VARIABLE
 from slackwater.system.imports import after_import
 from slackwater.task import worker
@@ -291,6 +291,13 @@ class Effects:
             return send(sender, method, *args, **kwargs)
 
         setattr(getattr(module, kind), name, note_and_send)
+
+
+def read_digests() -> bytes:
+    """See `Done.read`. If there are too many, only the first count."""
+    names = map(os.fsencode, sorted({*sources.files(), *sources.objects}))
+    folders = dict.fromkeys(each for name in names for each in with_folders(name))
+    return b"".join(map(path_digest, folders))[:MOST_WROTE]
 
 
 def _exempt_uname(platform: Any) -> None:

@@ -95,6 +95,8 @@ class Named:
             self._cluster.recorded[batch.key] = wrote = record.wrote.setdefault(submit.run, set())
             if not submit.notes:
                 wrote.add(UNSEEN_FILES)
+            if submit.run > 1:
+                self._cluster.listing_reads.add(batch.key)
         if submit.recalled:
             self.arrived[batch.key] = named
         cache = self.cache_of(submit.user)
@@ -117,6 +119,7 @@ class Named:
         if (named := self.batches.pop(key, None)) is None:
             return
         self._cluster.recorded.pop(key, None)
+        self._cluster.listing_reads.discard(key)
         self.arrived.pop(key, None)
         if record := self.records.get(named.script):  # only a standby has yet to let it go
             record.batches.pop(key, None)

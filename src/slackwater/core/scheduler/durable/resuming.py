@@ -69,6 +69,9 @@ class Resuming:
         if not self._rows[key].once:
             self._change(key, once=name)
 
+    def note_misread(self, key: int, name: str) -> None:
+        self._change(key, misread=name)
+
     def objection(self, key: int) -> str:
         """Comes between two runs. Gives the reason, if there may be no next."""
         script = self._rows[key]
@@ -98,9 +101,11 @@ class Resuming:
         left = (task.name for task, its in self._left(key, run) if cleared.isdisjoint(its))
         return next(left, "")
 
-    def leftovers(self, key: int, run: int) -> Left:
+    def leftovers(self, key: int, run: int, with_unrecorded: bool = True) -> Left:
         script, found = self._rows[key], dict[bytes, list[bytes]]()
-        unrecorded = filter(script.gone.keys().isdisjoint, additions_in(script.added))
+        unrecorded = filter(
+            script.gone.keys().isdisjoint, additions_in(script.added * with_unrecorded)
+        )
         for each in filter(None, chain(map(itemgetter(1), self._left(key, run)), unrecorded)):
             found.setdefault(b"".join(each[1:]), []).append(each[0])
         return {folders: b"".join(its) for folders, its in found.items()}

@@ -80,9 +80,11 @@ class Heritage:
         self._acting: set[Task] = set()  # running, and known to have had an effect
         self._stopped: dict[int, set[int]] = {}  # the keys of those whose time ran out, by script
         self._orphaned: set[tuple[int, str]] = set()  # those that then raised, with their scripts
+        self._stale: dict[int, tuple[object, set[bytes]]] = {}  # by script, with what was gone then
         self._resuming = Resuming(engine.cluster, durable)
         engine.printing.heir, engine.keeping.set_up_wrote = self._heir, self._set_up_wrote
         engine.keeping.on_acted, engine.keeping.on_unrecorded = self._acted, self._unrecorded
+        engine.keeping.on_read = self._read
 
     def _heir(self, key: int) -> Session | None:
         task = self._cluster.tasks.get(key)
@@ -135,6 +137,20 @@ class Heritage:
     def _unrecorded(self, session: Session, wrote: bytes) -> None:
         for script in self._restartable(session):
             self._resuming.note_unrecorded(script, wrote)
+
+    def _read(self, task: Task, digests: bytes) -> None:
+        """Of a run that has started over, none may read what is still to be cleared."""
+        named = self._named.batches.get(task.batch.key)
+        if named is None or named.script not in self._scripts.live:
+            return
+        script = self._scripts.all[key := named.script]
+        if script.misread or not 1 < script.first_run <= named.run:
+            return
+        if key not in self._stale or self._stale[key][0] is not script.gone:
+            left = self._resuming.leftovers(key, script.first_run, with_unrecorded=False)
+            self._stale[key] = script.gone, set(digests_in(b"".join(left.values())))
+        if not self._stale[key][1].isdisjoint(digests_in(digests)):
+            self._resuming.note_misread(key, task.name)
 
     def _acted(self, task: Task) -> None:
         for each in task, *elders(self._cluster, task):
@@ -342,6 +358,7 @@ class Heritage:
         for script in [each for each in self._named.records if each not in self._scripts.live]:
             self._let_go_of_all(script)
             self._indexes.pop(script, None)
+            self._stale.pop(script, None)
             self._stopped.pop(script, None)
             self._orphaned = {each for each in self._orphaned if each[0] != script}
             self._lifecycle.chores.start(self._named.let_go(self._named.records.pop(script)))

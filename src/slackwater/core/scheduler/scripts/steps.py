@@ -79,6 +79,9 @@ class Scripts:
             case steps.Leftovers(key, runner, run):
                 self._check_runner(key, runner)
                 return self.drivers.resuming.leftovers(key, run)
+            case steps.Misread(key, runner):
+                self._check_runner(key, runner)
+                return self._rows.all[key].misread
             case steps.Changing(key, runner, digests):
                 self._check_runner(key, runner)
                 self.drivers.resuming.changing(key, digests)

@@ -44,6 +44,7 @@ class Keeping:
         self._missed: list[Done] = []
         self.set_up_wrote: Callable[[Session, bytes], None] = lambda *_: None  # see Heritage
         self.on_acted: Callable[[Task], None] = lambda _: None  # likewise
+        self.on_read: Callable[[Task, bytes], None] = lambda *_: None  # likewise
         self.on_unrecorded: Callable[[Session, bytes], None] = lambda *_: None  # likewise
 
     def keep(self, task: Task, done: Done) -> None:
@@ -56,6 +57,8 @@ class Keeping:
         if not task.batch.is_new:
             self.precedence.finished(task, done)
         may_be_marked = writes or task.has_effect or done.had_effect or done.left_files
+        if done.read:
+            self.on_read(task, done.read)
         if done.wrote:
             self._note_files(task, done.wrote)
             may_be_marked |= _COMMAND in done.wrote

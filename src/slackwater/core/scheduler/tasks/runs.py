@@ -99,6 +99,8 @@ def run_of(
         cluster.now - task.batch.at,
         *(_particulars(task, cluster) if is_unusual else ()),
     )
+    if cluster.listing_reads:
+        run.lists_reads = task.batch.key in cluster.listing_reads
     if cluster.guests:
         run.elders = cluster.guests.get(task.key, ())
     return run
