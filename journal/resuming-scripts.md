@@ -39,9 +39,14 @@ the thing, or if it came afterwards and the thing was seen to be gone. To empty 
 there, as a header is often written only if it is missing.
 
 The first run may have had nothing to remove. So a run that must give up resuming goes on as a *rehearsal*:
-its removals are noted and left out, its output is dropped, and it ends at any other change, or 10 s after
-the last removal. A refusal thus leaves every file in place. All this is still a forecast, as a script may
+its removals are noted and left out, its output is dropped, and it takes finished tasks over. It ends at any
+other change, before it would send a task, or 10 s after the last removal or submission. A refusal thus leaves every file in place. All this is still a forecast, as a script may
 clear only under some condition. So a run that has started over is checked once more at its end.
+
+A clearing is too late for what has been read or moved. A resuming run that uses a leftover before clearing it
+bars starting over, and a run that has started over is ended if it or a task of its does. Only later runs' tasks
+list their reads, so a first run pays nothing, but a task's read is found only once that run has begun. Reads of
+tables, of tasks that raise and of tasks' children are not judged so.
 
 Reads come from the gate, so a program's and a native library's count. `sqlite3` reports through its
 authorizer, since opening a database reads no row. psycopg2's answers are compared with the earlier
@@ -89,7 +94,9 @@ takes 121 runs.
 - A script that reads a file before the tasks that change it can't resume, even if it only prints
   what it read. That includes an update in place by Dask. Until a resumed run has caught up, each file
   that it opens waits for the driver. psycopg2's answers of up to 100,000 rows are decoded twice.
-- Still open: [counts of files](bugs/resumed-script-counts-what-is-left.md) and
+- Still open: [counts of files](bugs/resumed-script-counts-what-is-left.md),
+  [harmless restarts](bugs/harmless-restarts-are-refused.md),
+  [an empty folder](bugs/resumed-script-removes-a-tasks-empty-folder.md) and
   [a script that had ended](bugs/ended-script-runs-again.md).
-- Stored: `Submit.notes` and `Submit.dropped`, and seven fields of a script's row. Older rows need no
+- Stored: `Submit.notes` and `Submit.dropped`, and eight fields of a script's row. Older rows need no
   conversion.

@@ -26,3 +26,30 @@ def test_a_task_for_each_file_that_is_still_missing(succeeds, tmp_path):  # noqa
         "        lose()",
     )
     assert not is_done or len(list(out.iterdir())) == 4
+
+
+HARMLESS = {
+    "written afresh": "client.submit((FOLDER / 'out').write_text, str(RUN)).result()",
+    "two new headers": """for name in 'ab':
+    (FOLDER / name).write_text('head ')
+client.submit(lambda: [append(FOLDER / name, 'row') for name in 'ab']).result()""",
+    "only printed": """print((FOLDER / 'rows').read_text())
+client.submit(append, FOLDER / 'rows', 'row').result()""",
+}
+
+
+@bug("harmless-restarts-are-refused")
+@pytest.mark.parametrize("how", HARMLESS)
+def test_a_script_whose_repeat_would_do_no_harm(succeeds, tmp_path, how):  # noqa: F811
+    (tmp_path / "rows").touch()
+    assert succeeds(HARMLESS[how], "lose()")
+
+
+@bug("resumed-script-removes-a-tasks-empty-folder")
+def test_an_empty_folder_that_a_task_has_made(succeeds, tmp_path):  # noqa: F811
+    is_done = succeeds(
+        "shutil.rmtree(FOLDER / 'out', ignore_errors=True)",
+        "client.submit(os.mkdir, FOLDER / 'out').result()",
+        "lose()",
+    )
+    assert not is_done or (tmp_path / "out").exists()
