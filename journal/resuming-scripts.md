@@ -45,8 +45,9 @@ clear only under some condition. So a run that has started over is checked once 
 
 A clearing is too late for what has been read or moved. A resuming run that uses a leftover before clearing it
 bars starting over, and a run that has started over is ended if it or a task of its does. Only later runs' tasks
-list their reads, so a first run pays nothing, but a task's read is found only once that run has begun. Reads of
-tables, of tasks that raise and of tasks' children are not judged so.
+list their reads, so a first run pays nothing, but a task's read is found only once that run has begun. A query is
+taken to read each table that it names. Reads through views, and those of tasks that raise and of tasks' children,
+are not seen.
 
 Reads come from the gate, so a program's and a native library's count. `sqlite3` reports through its
 authorizer, since opening a database reads no row. psycopg2's answers are compared with the earlier

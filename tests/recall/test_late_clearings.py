@@ -3,12 +3,15 @@
 import os
 import shutil
 import subprocess
+from contextlib import closing
 
 import pytest
 
 from slackwater.client.leftovers import Digests, Leftovers
 from slackwater.protocol.changes import path_digest, with_folders
+from slackwater.task.effects.statements import tables_read_by
 
+from .test_clearing import server  # noqa: F401
 from .test_restarts import STARTS_OVER, UNCLEARED, night, shared_fleet  # noqa: F401
 
 USES = {
@@ -57,6 +60,51 @@ def test_it_may_read_what_has_been_cleared_and_written_again(night, tmp_path, cl
         ),
         says=STARTS_OVER,
     )
+
+
+@pytest.mark.parametrize(
+    ("count", "says"),
+    [("run(QUERY)", UNCLEARED), ("client.submit(run, QUERY).result()", STARTS_OVER)],
+)
+def test_a_table_that_is_read_before_it_is_emptied_is_kept(night, server, count, says):  # noqa: F811
+    import psycopg2
+
+    with closing(psycopg2.connect(server)) as link, link.cursor() as cursor:
+        link.autocommit = True
+        cursor.execute("drop table if exists runs; create table runs as select 0 as a")
+        night(
+            f"""
+            def run(statement):
+                with contextlib.closing(__import__("psycopg2").connect({server!r})) as link, link:
+                    (cursor := link.cursor()).execute(statement)
+                    return cursor.description and cursor.fetchone()[0]
+
+            QUERY = "select a from runs"
+            count = {count}
+            run("truncate runs")
+            client.submit(run, f"insert into runs values ({{count + 1}})").result()
+            lose()
+            """,
+            status=125,
+            says=says,
+        )
+        cursor.execute("table runs")
+        assert cursor.fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize(
+    ("statement", "reads"),
+    [
+        ("SELECT * FROM a JOIN public.t USING (id)", True),
+        ("insert into old select * from a, t", True),
+        ("create table old as table t", True),
+        ("copy t to stdout", True),
+        ("select t from settings", False),
+        ("delete from t; drop table t; truncate table t; copy t from stdin", False),
+    ],
+)
+def test_which_statements_read_a_table(statement, reads):
+    assert ("t" in tables_read_by(statement, "postgresql")) == reads
 
 
 def test_each_stage_may_clear_a_folder_that_was_missing_at_first(night, tmp_path):  # noqa: F811

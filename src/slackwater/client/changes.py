@@ -49,7 +49,7 @@ from slackwater.system.writes import LOG_SUFFIXES
 REHEARSAL_SECONDS = 10.0  # after its latest removal, as it may be waiting for a file to go
 _REHEARSED = {
     *(kinds.REMOVING, kinds.ABSENT, kinds.EMPTYING, kinds.READING, kinds.LISTING),
-    *(kinds.SUBMITTING, kinds.WENT, kinds.MAKING),
+    *(kinds.SUBMITTING, kinds.WENT, kinds.MAKING, kinds.QUERYING),
 }
 _ENDINGS = steps.StartOver, steps.CannotResume, CancelledError, ClusterError, OSError
 
@@ -171,6 +171,9 @@ class Changes:
             self._start_over(_printable(text))
         elif kind == kinds.READING:
             return self._reading(text)
+        elif kind == kinds.QUERYING:
+            self._using(text)
+            return self.is_resuming or bool(self._stale)
         elif kind == kinds.SUBMITTED:
             session = session_of(key := int(text))
             self._sent[session], self._wrote = max(key, self._sent.get(session, 0)), None

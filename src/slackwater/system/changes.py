@@ -20,6 +20,7 @@ REMOVING = ord("r")  # a removal that is left out if the answer is no
 ABSENT = ord("X")  # a removal of what is not there
 EMPTYING = ord("E")  # comes before changes that leave nothing of that file, folder or table
 READING = ord("I")  # with what it is about to read. The answer is no once that doesn't matter
+QUERYING = ord("J")  # likewise, with a table. Its answer decides whether the run resumes
 ANSWERED = ord("Q")  # only in the log: a query, with the version of its answer
 ADDING = ord("D")  # with a folder that `to_parquet` is to add files to
 LISTING = ord("L")  # with a folder that it is about to list

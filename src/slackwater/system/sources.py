@@ -28,12 +28,14 @@ may_update_again = False
 is_signing = False  # one of Dask's writers is at work
 _has_committed = False  # so its own signature may be from this run
 objects: dict[str, str] = {}  # that it has read, with their signatures
+tables = set[str]()  # that it may have read, as named in `Done.wrote`
 
 
 def begin_task(task: int, is_repeatable: bool) -> None:
     global key, may_update_again, _has_committed
     key, may_update_again, _has_committed = task, is_repeatable, False
     objects.clear()
+    tables.clear()
     if page := writes.page:
         page.read.size = 0
 

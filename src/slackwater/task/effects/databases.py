@@ -13,7 +13,7 @@ from functools import partial, wraps
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from slackwater.protocol.changes import SERVERS, table
-from slackwater.system import writes
+from slackwater.system import sources, writes
 from slackwater.system.imports import after_import
 from slackwater.task.plugins import claims
 
@@ -95,8 +95,9 @@ class Databases:
 
     def _note(self, link: Link, text: str, changes: list[Change]) -> None:
         """For a script's next run. A function may only read, so it does not mark the task."""
-        from slackwater.task.effects.statements import emptied_by, tables_made_by
+        from slackwater.task.effects.statements import emptied_by, tables_made_by, tables_read_by
 
+        sources.tables.update(table(link.database, e) for e in tables_read_by(text, link.dialect))
         if not changes:
             if self._may_call_writer(link, text):
                 claims.will_change(SERVERS)

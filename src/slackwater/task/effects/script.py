@@ -20,6 +20,7 @@ from slackwater.system.changes import (
     ANSWERED,
     EMPTYING,
     LISTING,
+    QUERYING,
     READING,
     REMOVED,
     REMOVING,
@@ -32,7 +33,7 @@ from slackwater.system.imports import after_import
 from slackwater.task.effects import sockets
 from slackwater.task.effects.buckets import REMOVALS, Buckets, objects_changed_by
 from slackwater.task.effects.databases import IN_FILES, Databases, Link, file_of
-from slackwater.task.effects.statements import changes_of, emptied_by, may_read_rows
+from slackwater.task.effects.statements import changes_of, emptied_by, may_read_rows, tables_read_by
 
 # botocore's requests to these are judged by their objects, or only fetch credentials.
 _NO_CHANGES = "s3", "sts", "sso", "sso-oidc", "signin"
@@ -78,9 +79,9 @@ class _Buckets(Buckets):
         return True
 
 
-def _note_read(name: str) -> None:
+def _note_read(name: str, kind: int = READING) -> None:
     global _reads_matter
-    _reads_matter = _reads_matter and tell_driver(READING, name)
+    _reads_matter = _reads_matter and tell_driver(kind, name)
 
 
 def _watch_sqlite(module: Any) -> None:
@@ -109,6 +110,8 @@ class _Databases(Databases):
         """The gate sees the files of those that have no server."""
         if link.dialect in IN_FILES:
             return set()
+        for name in tables_read_by(text, link.dialect) if _reads_matter else ():
+            _note_read(table(link.database, name), QUERYING)
         if changes := list(changes_of(text, link.dialect)):
             self._volatile.clear()
         if not all(each.is_new for each in changes) or self._may_call_writer(link, text):

@@ -44,6 +44,7 @@ _EMPTYING = re.compile(
     r"(?:drop table(?: if exists)?|truncate(?: table)?) (\S+(?: , \S+)*)"
     r"(?: (?:restart|continue) identity)?(?: cascade| restrict)?|delete from (\S+)"
 )
+_SOURCES = re.compile(r"(?:(?>.*?\bselect\b).*? from|(?:.*? as )?table|copy(?= .* to )) (.*)")
 _CATALOG = re.compile(r"\b(pg_\w+|information_schema|current_schema)\b")
 _CALL = re.compile(r"(?<![\w$])([\w$]+) \(")
 _NAME = re.compile(r"(?:[\w$]+\.)*([\w$]{1,63})", re.A)  # PostgreSQL cuts a longer one
@@ -83,6 +84,13 @@ def may_read_rows(text: str, dialect: str) -> bool:
     """A query of the server's catalog reads none."""
     queries = (e for e in _statements(text, dialect) if _QUERY.match(e) or e.startswith("copy "))
     return not all(map(_CATALOG.search, queries))
+
+
+def tables_read_by(text: str, dialect: str) -> set[str]:
+    """And other words, such as a condition's columns. A view's own tables are not among them."""
+    found = filter(None, map(_SOURCES.match, _statements(text, dialect)))
+    words = {word for each in found for word in each[1].split()}
+    return words | {each.rpartition(".")[2] for each in words}
 
 
 def calls_in(text: str, dialect: str) -> set[str]:

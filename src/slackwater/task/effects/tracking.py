@@ -295,7 +295,7 @@ class Effects:
 
 def read_digests() -> bytes:
     """See `Done.read`. If there are too many, only the first count."""
-    names = map(os.fsencode, sorted({*sources.files(), *sources.objects}))
+    names = map(os.fsencode, sorted({*sources.files(), *sources.objects, *sources.tables}))
     folders = dict.fromkeys(each for name in names for each in with_folders(name))
     return b"".join(map(path_digest, folders))[:MOST_WROTE]
 
