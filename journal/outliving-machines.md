@@ -188,6 +188,14 @@ as soon as the second's were made looked right, as it frees room to copy those. 
 | 1,100 MiB | 78 to 188, and two not in 200 | 49 to 102 |
 | 1,300 MiB | 41 to 48 | 36 to 54 |
 
+Six real workers on four busy cores ran two shuffles of 768 MiB, with caps of 256 MiB and disks of 200. Each figure is of one run.
+
+| A loss every | Before | After |
+|---|---|---|
+| 12 s, with the cores shared by both runs | 47 s | 47 s |
+| 7 s | 63 s | 41 s; 33 s on disks of 800 MiB |
+| 7 s, with the cores shared by both runs | Not in 266 s | Not in 266 s |
+
 ## Disks that slow down late
 
 The guess was that small reads were not timed. They are now, with each range counted as at least 64 KiB. But the failing night's disks
