@@ -10,8 +10,10 @@ from tests.deploy.processes import eventually
 NO_ROOM = """
 import errno, os, re
 
+ROOM = os.path.join(os.path.dirname(__file__), "room")
+
 def mkdir(path, *more, real=os.mkdir, **options):
-    if re.search("-files/[0-9a-f]{32}", str(path)):
+    if re.search("-files/[0-9a-f]{32}", str(path)) and not os.path.exists(ROOM):
         raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
     real(path, *more, **options)
 
@@ -53,3 +55,17 @@ def test_one_that_no_disk_takes_is_withdrawn(fleet):
     with pytest.raises(ClusterFull, match="File name too long"):
         client.register_plugin(WorkerPlugin(), name="x" * 300)
     assert client.submit(abs, -1).result(60) == 1
+
+
+def test_a_job_fails_where_no_disk_takes_its_plugin_and_the_next_runs_once_one_does(fleet):
+    client = fleet.start(0, "--full-timeout=1")
+    client.register_plugin(WorkerPlugin(), name="stage")
+    (site := fleet.folder / "site").mkdir()
+    (site / "sitecustomize.py").write_text(NO_ROOM)
+    fleet.environment["PYTHONPATH"] += os.pathsep + str(site)
+    fleet.worker("full")
+    with pytest.raises(ClusterFull, match="plugin stage can't be stored"):
+        client.submit(abs, -1).result(60)
+    (site / "room").touch()
+    eventually(lambda: not fleet.status()["workers"][0]["paused"])
+    assert client.submit(abs, -2).result(60) == 2

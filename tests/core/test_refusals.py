@@ -59,6 +59,7 @@ def test_no_set_up_begins_without_its_plugin_and_the_worker_says_why():
     node.run(1)
     assert not node.running and not any(isinstance(e.message, Prepare) for e in node.orders)
     assert node.machine.health.paused == "the plugin table can't be stored: it is full"
+    assert node.machine.health.out_of_room
     node.tell(events.Installed(folder))
     after_the_pause(node)
     node.settle()

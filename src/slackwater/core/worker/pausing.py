@@ -95,7 +95,7 @@ class Pausing:
         if reason == HUNG_DISK or not is_hung:
             self._hung_until = self._store.now + HUNG_SECONDS
             if self.health.paused != reason:
-                self._set(reason, stalled=True)
+                self._set(reason, stalled=True, out_of_room=reason != HUNG_DISK)
 
     def _excess(self, share: float) -> int:
         """Bytes past a share of usable memory. Negative if it is short of that share."""
