@@ -15,11 +15,25 @@ from slackwater.dask_compat.writing.inputs import Database
 
 Stored = set[tuple[str, str]]  # the tables that hold rows, each with its schema
 
-# A query can call none of a trigger's.
-_HAS_FUNCTIONS = """SELECT EXISTS (
-    SELECT FROM pg_proc
+# The functions that may read a table, each with whether a plan can call it and not name it.
+# A query can call none of a trigger's. Of an extension's, those like `crosstab` run a query.
+_FUNCTIONS = """SELECT proname, p.oid IN (
+        SELECT oprcode::oid FROM pg_operator UNION SELECT castfunc FROM pg_cast)
+    FROM pg_proc p
     WHERE pronamespace::regnamespace::text NOT IN ('pg_catalog', 'information_schema')
-    AND prorettype::regtype::text NOT IN ('trigger', 'event_trigger'))"""
+    AND prorettype::regtype::text NOT IN ('trigger', 'event_trigger')
+    AND (proretset AND provolatile = 's' OR p.oid NOT IN (
+        SELECT objid FROM pg_depend WHERE classid = 'pg_proc'::regclass AND deptype = 'e'))"""
+_UNTOLD = "Limit", "Values Scan"  # steps whose expressions a plan leaves out
+# A read-only transaction does not stop these.
+_MAY_ACT_OUTSIDE = """SELECT EXISTS (
+    SELECT FROM pg_proc JOIN pg_language l ON l.oid = prolang
+    WHERE proname = 'dblink_exec' OR lanispl AND NOT lanpltrusted)"""
+_DEFINITIONS = """SELECT proname, pg_get_functiondef(oid) FROM pg_proc
+    WHERE prokind <> 'a'
+    AND pronamespace::regnamespace::text NOT IN ('pg_catalog', 'information_schema')
+    UNION ALL SELECT viewname, definition FROM pg_views
+    WHERE schemaname NOT IN ('pg_catalog', 'information_schema')"""
 _LOCKED = """SELECT nspname, relname
     FROM pg_locks JOIN pg_class c ON c.oid = relation JOIN pg_namespace n ON n.oid = relnamespace
     WHERE pid = pg_backend_pid()"""
@@ -58,7 +72,7 @@ def reads_table(
     source, errors = (written, [sa.exc.DBAPIError]) if read.options is None else (read, [])
     with _connected(source) as link, suppress(*errors):
         is_planned = any(own & scanned(link, each) for each in queries)
-        return is_planned or bool(own & _read_by_functions(link, queries))
+        return is_planned or _is_read_by_functions(link, queries, own, table)
     return False
 
 
@@ -72,25 +86,52 @@ def _connected(database: Database) -> Iterator[Any]:
         engine.dispose()
 
 
-def _scanned_by_postgres(link: Any, query: Any) -> Stored:
+def _plans_of(link: Any, query: Any) -> Any:
     ((plans,),) = link.execute(_Explain("(VERBOSE, FORMAT JSON)", query)).cursor.fetchall()
-    for step in (steps := [each["Plan"] for each in plans]):  # grows as we go
+    return plans
+
+
+def _scanned_by_postgres(link: Any, query: Any) -> Stored:
+    for step in (steps := [each["Plan"] for each in _plans_of(link, query)]):  # grows as we go
         steps += step.get("Plans", ())
     return {(each["Schema"], each["Relation Name"]) for each in steps if "Relation Name" in each}
 
 
-def _read_by_functions(link: Any, queries: list[Any]) -> Stored:
+def _is_read_by_functions(link: Any, queries: list[Any], own: Stored, table: str) -> bool:
     """No plan shows that, so the server runs the queries, and keeps a lock on all that they read.
 
-    It sends no rows, and the transaction is taken back."""
-    if link.dialect.name != "postgresql" or not link.exec_driver_sql(_HAS_FUNCTIONS).scalar():
-        return set()
+    It sends no rows. A query that would change anything is not run, since not even a rollback
+    takes back a sequence's step. Its functions' text is read instead."""
+    if link.dialect.name != "postgresql" or not (found := link.exec_driver_sql(_FUNCTIONS).all()):
+        return False
     link.rollback()
     link.execution_options(isolation_level="READ COMMITTED")  # in place of AUTOCOMMIT
+    link.exec_driver_sql("SET TRANSACTION READ ONLY")
     link.exec_driver_sql("SET LOCAL max_parallel_workers_per_gather = 0")  # they lock on their own
-    for each in queries:
-        link.execute(_Explain("(ANALYZE, TIMING OFF)", each)).close()
-    return set(map(tuple, link.exec_driver_sql(_LOCKED)))
+    plans = " ".join(str(_plans_of(link, each)) for each in queries)
+    called = [name for name, is_unnamed in found if is_unnamed or _has_word(plans, name)]
+    may_call = called or any(each in plans for each in _UNTOLD)
+    if not (may_call and link.exec_driver_sql(_MAY_ACT_OUTSIDE).scalar()):
+        with suppress(sa.exc.DBAPIError):
+            for each in queries if may_call else ():
+                link.execute(_Explain("(ANALYZE, TIMING OFF)", each)).close()
+            return not own.isdisjoint(map(tuple, link.exec_driver_sql(_LOCKED)))
+    link.rollback()
+    names = {table, *(name for _, name in own)}
+    return any(_has_word(text, name) for text in _definitions(link, called) for name in names)
+
+
+def _definitions(link: Any, functions: list[str]) -> list[str]:
+    """Theirs, and those of the functions and views that they name in turn."""
+    unread = link.exec_driver_sql(_DEFINITIONS).all()
+    for text in (texts := [" ".join(functions)]):  # grows as we go
+        texts += [body for name, body in unread if _has_word(text, name)]
+        unread = [(name, body) for name, body in unread if not _has_word(text, name)]
+    return texts[1:]
+
+
+def _has_word(text: str, name: str) -> bool:
+    return name.lower() in text.lower() and bool(_word(name).search(text))
 
 
 def _scanned_by_sqlite(link: Any, query: Any) -> Stored:
