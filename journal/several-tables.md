@@ -54,7 +54,11 @@ loaded each table again 11 to 14 times, against 0.2 to 0.4 now.
 
 A chain ends before a step whose table would take the task's past 60% of a worker's cap. For dataframes,
 `lookups/stages.py` does that in the plan, since Dask fuses them itself and an oversized partition must be
-stored as batches. `graph/tables.py` does it for other graphs.
+stored as batches. It cuts only where the partition's types are listed as exact.
+
+Delayed calls were cut too at first, which [lost fields that a pickle leaves out](bugs/cut-chain-pickles-what-was-passed-on.md).
+Their results' types don't show in a plan. A task could look at its result, and keep one of another type in its
+process, but such values can't spill, and a whole stage's would wait there. That was not built.
 
 Sizes must be guessed before anything runs. A pandas frame, a value in the graph and a Parquet or CSV file
 show theirs. A task's result or a future does not, and no two of those share a task.
@@ -67,8 +71,8 @@ show theirs. A task's result or a future does not, and no two of those share a t
 | Compute the tables first | Not built. `persist` and `compute` would block |
 
 **It costs** a stored partition at each needless cut. Three merges with tiny tables from `from_map`, on 48
-partitions of 500,000 rows and with no other work, took 1.01 to 1.06 s, against 0.75 to 0.78. 2,000 chains of three
-trivial delayed steps took 0.91 to 0.98 s, against 0.83 to 0.93. A partition of 640 MB, under a cap of 512 MiB,
+partitions of 500,000 rows and with no other work, took 1.01 to 1.06 s, against 0.75 to 0.78. 
+A partition of 640 MB, under a cap of 512 MiB,
 passed through two merges in 23 s against 17.
 
 [Some steps are not cut](bugs/arrays-steps-keep-their-tables-together.md).

@@ -4,12 +4,18 @@ import json
 import random
 
 import dask
+import pytest
 
 from slackwater.config.limits import MIB
 
 TABLES, SIZE = 6, 40 * MIB
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/arrays-steps-keep-their-tables-together.md",
+)
 def test_tables_that_do_not_fit_together_are_not_read_back_for_every_partition(fleet):
     def table(seed):
         return random.Random(seed).randbytes(SIZE)

@@ -6,8 +6,7 @@ import pandas as pd
 import pytest
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/cut-chain-pickles-what-was-passed-on.md")
-def test_a_chain_with_two_tables_keeps_a_field_that_is_not_pickled(default):
+def maker():
     class Rows:
         field = None
 
@@ -19,6 +18,30 @@ def test_a_chain_with_two_tables_keeps_a_field_that_is_not_pickled(default):
         rows.field = 1
         return rows
 
+    return made
+
+
+@pytest.mark.parametrize("place", ["column", "index"])
+def test_a_frame_with_two_tables_keeps_a_field_that_is_not_pickled(default, place):
+    made = maker()
+
+    def part(_):
+        rows = pd.DataFrame({"cell": [made()], "n": 0})
+        return rows.set_index("cell") if place == "index" else rows
+
+    def fields(rows):
+        return rows.reset_index().cell.map(lambda each: each.field)
+
+    with dask.config.set({"dataframe.convert-string": False}):
+        rows = dd.from_map(part, range(20))
+        for size in 8, 9:
+            table = dask.delayed(list)(range(size))
+            rows = rows.map_partitions(lambda rows, _: rows, table, meta=rows._meta)
+        assert rows.map_partitions(fields, meta=("cell", int)).compute().tolist() == [1] * 20
+
+
+def test_a_chain_with_two_tables_keeps_a_field_that_is_not_pickled(default):
+    made = maker()
     chains = [dask.delayed(made)() for _ in range(20)]
     for size in 8, 9:
         table = dask.delayed(list)(range(size))

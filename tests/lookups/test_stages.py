@@ -72,6 +72,9 @@ JOBS = {  # with the most tables that one task takes
     "group-by": (1, lambda: star().groupby("a").price_c.sum()),
     "shuffle": (1, lambda: star().shuffle("b", shuffle_method="tasks")),
     "map_partitions": (1, mapped),
+    "typed columns": (1, lambda: star(between=lambda f: f.astype({"price_a": "Float64"}))),
+    "categories": (1, lambda: star(between=lambda f: f.astype({"price_a": "category"}))),
+    "objects": (3, lambda: star(between=lambda f: f.astype({"price_a": object}))),
     "small tables": (3, lambda: star(rows)),
     "one small table": (2, lambda: star(lambda key: rows(key) if key == "b" else unknown(key))),
 }

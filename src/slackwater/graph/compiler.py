@@ -128,7 +128,6 @@ def compile_graph(
             sizes,
             is_layered,
             is_partition,
-            is_collection and not is_layered,
             survey,
             room,
         )
@@ -167,7 +166,6 @@ class Compiled:
         sizes: Sizes | None,
         is_layered: bool,
         is_partition: bags.IsPartition | None,
-        is_frame: bool,
         survey: Survey,
         room: deals.Room,
     ) -> None:
@@ -195,8 +193,7 @@ class Compiled:
         self._writers, self.targets = writers, targets_of(topology, writers, choices, kinds)
         effects = np.array([*self._writers, *self._lifetimes, *procedures(topology)], np.int32)
         ends = np.concatenate([topology.outputs, effects, tables.stage_ends(topology)])
-        firsts = None if is_frame else tables.first_steps(topology, sizes, effects, survey, room)
-        chains = fuse(topology.edges, topology.live, ends, apart, is_block, alone, firsts)
+        chains = fuse(topology.edges, topology.live, ends, apart, is_block, alone)
         computed = topology.outputs[topology.live[topology.outputs]]
         sizes = None if sizes is None else sizes[chains.last]
         outputs = chains.chain[computed]

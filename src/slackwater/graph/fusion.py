@@ -13,9 +13,6 @@ from slackwater.graph.edges import Edges, Numbers, follow, pick
 WIDELY_SHARED = 16  # uses; such an input will be on most workers wherever its users run
 MAX_CHAIN_STEPS = 8  # bounds the work that a failure repeats, and the wait of other jobs
 
-# Given each node's chain and its distance from the end, it gives the nodes that should begin one.
-Firsts = Callable[[Numbers, Numbers], Numbers]
-
 
 @dataclass(slots=True)
 class Chains:
@@ -34,20 +31,14 @@ def fuse(
     kinds: Numbers | None,
     is_block: Callable[[int], bool] = lambda _: False,
     alone: NDArray[np.bool_] | None = None,
-    firsts: Firsts | None = None,
 ) -> Chains:
     """`kinds` numbers the nodes' options, where they differ. `ends` are outputs, or have effects.
 
     A chain runs again whole, so it is cut after each node that is `alone`, and when it is long.
     But it is never cut after an array's block that is a step's only input. Dask hands that on as
-    it is, and numpy may sum a stored copy of a view in another order. For the same
-    reason, none of the `firsts` is parted from a block.
+    it is, and numpy may sum a stored copy of a view in another order.
     """
     links, end = _cut(edges, _links(edges, ends, kinds), is_block, alone)
-    if firsts is not None and len(begin := firsts(*_ends(links))):
-        stays = ~np.isin(links.owners, begin)
-        stays[~stays] = list(map(is_block, links.needed[~stays].tolist()))
-        end, _ = _ends(links := links.where(stays))
     previous = np.full(edges.size, -1, dtype=np.int32)
     previous[links.owners] = links.needed
     is_last = live.copy()

@@ -19,7 +19,6 @@ from slackwater.exchange.declaring import Meeting
 from slackwater.graph import native
 from slackwater.graph.batch import GraphError, Handle, MissingKey
 from slackwater.graph.edges import Edges, Numbers, compact, follow, pick
-from slackwater.graph.fusion import WIDELY_SHARED
 from slackwater.graph.nodes import Reader, is_plain_call
 
 READ_AT_ONCE = 1 << 12  # nodes, after which other threads get the interpreter
@@ -31,8 +30,7 @@ class Topology:
     """The part of a graph that `wanted` needs.
 
     Aliases are looked through. Handles, and data that was not asked for, are `constants`: they
-    are written into the tasks that use them, and take no part in the edges. `constant_edges` lead
-    to those that many take.
+    are written into the tasks that use them, and take no part in the edges.
 
     Each row of the folded `layers` is a node too, but `keys` and `nodes` have only its layer's key
     and task. `key` and `task` make its own. With layers, no node of `graph` may be a legacy tuple.
@@ -91,8 +89,7 @@ class Topology:
             if not isinstance(self.constants.get(number), Handle):
                 self.constants.pop(number, None)
         self.live[list(self.constants)] = False
-        self.edges = edges.where(is_made := edges.at_needed(self.live))
-        self.constant_edges = edges.where(~is_made & edges.at_needed(self.uses >= WIDELY_SHARED))
+        self.edges = edges.where(edges.at_needed(self.live))
 
     @cached_property
     def index(self) -> dict[Hashable, int]:

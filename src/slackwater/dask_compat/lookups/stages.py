@@ -12,6 +12,8 @@ from graphlib import TopologicalSorter
 from math import inf
 from typing import Any, ClassVar
 
+import numpy as np
+import pandas as pd
 from dask.bytes.core import read_block_from_file
 from dask.dataframe.dask_expr._expr import Blockwise, Expr, Fused, MapPartitions, _DelayedExpr
 from dask.dataframe.dask_expr._merge import BlockwiseMerge
@@ -20,6 +22,7 @@ from dask.dataframe.dask_expr.io.parquet import ReadParquetFSSpec
 from dask.sizeof import sizeof
 from dask.task_spec import Task, TaskRef
 from dask.tokenize import tokenize
+from pandas.core.dtypes.dtypes import BaseMaskedDtype
 
 from slackwater.dask_compat.cached_frames import Cached
 from slackwater.dask_compat.exchanges import switch
@@ -32,6 +35,7 @@ LEAST_PARTITIONS = 16  # with fewer, the scheduler does not group tasks by their
 MOST_FILES = 16  # of one source, whose sizes are asked for
 WITH_INDEX = 2  # times a table's bytes
 DECODED = 4  # times a file's
+_EXACT_DTYPES = BaseMaskedDtype, pd.ArrowDtype, pd.DatetimeTZDtype, pd.PeriodDtype, pd.StringDtype
 
 
 class StageEnd(Expr):
@@ -69,7 +73,7 @@ def first_steps(top: Any) -> set[str]:
         earlier = {table for each in inputs.get(name, ()) for table in taken[each]}
         own = {each._name for each in tables.get(name, ())}
         is_over = earlier and own - earlier and sum(shares[each] for each in earlier | own) > 1
-        if is_over and len(users[inputs[name][0]]) == 1:
+        if is_over and len(users[side := inputs[name][0]]) == 1 and _is_exact(exprs[side]._meta):
             firsts.add(name)
             earlier = set()
         taken[name] = earlier | own
@@ -92,6 +96,21 @@ def staged(expr: Any, firsts: set[str]) -> Any:
             label = f"{side._name.rpartition('-')[0]}-fused-{tokenize(*before)}"
             members[name] = _after(members[name], _fused(steps, label) if steps else side)
     return _fused(list(members.values()), expr._name)
+
+
+def _is_exact(meta: Any) -> bool:
+    """Whether a stored partition loses nothing. A user's object may leave parts out of a pickle."""
+    if type(meta) not in (pd.DataFrame, pd.Series) or meta.attrs:
+        return False
+    columns = list(meta.dtypes) if meta.ndim == 2 else [meta.dtype]
+    levels = (each.dtype for each in getattr(meta.index, "levels", [meta.index]))
+    return all(map(_is_exact_dtype, [*columns, *levels]))
+
+
+def _is_exact_dtype(dtype: Any) -> bool:
+    if isinstance(dtype, pd.CategoricalDtype):
+        return dtype.categories.inferred_type == "string" or _is_exact_dtype(dtype.categories.dtype)
+    return not dtype.hasobject if isinstance(dtype, np.dtype) else isinstance(dtype, _EXACT_DTYPES)
 
 
 def _within(expr: Any) -> Iterator[Any]:
