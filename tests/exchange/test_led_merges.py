@@ -4,7 +4,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from slackwater.exchange.slices import LEFT, RIGHT, Slicing
+from slackwater.exchange.slices import LEFT, RIGHT, CannotSliceError, Slicing
 
 TYPES = ["int64", "float64", "Int64", "string[pyarrow]", "object", "category"]
 
@@ -47,3 +47,11 @@ def test_the_large_sides_keys_are_never_all_in_memory(monkeypatch, how):
     large = pd.DataFrame({"k": [f"sku-{each}" for each in range(5000)]})
     assert len(merged_in_slices(how, ["k"], large, large[::100], 100)) == 50
     assert max(lengths) <= 100
+
+
+def test_no_row_is_lost_if_a_key_is_mistaken_for_a_duplicate(monkeypatch):
+    """As pandas 2 does with one of several keys, if its texts differ only after a NUL."""
+    large = pd.DataFrame({"k": pd.Series(["a\0b", "a\0c"], dtype=object), "j": 0})
+    monkeypatch.setattr(pd.DataFrame, "drop_duplicates", lambda keys: keys.iloc[:1])
+    with pytest.raises(CannotSliceError):
+        merged_in_slices("outer", ["k", "j"], large, large[:1], 2)

@@ -338,7 +338,7 @@ class Slicing:
         if keys[0].is_unique if keys.shape[1] == 1 else not keys.duplicated().any():
             return keys, np.ones(1, np.intp)
         distinct = keys.drop_duplicates()
-        return distinct, np.append(np.bincount(_finder(distinct)(keys)), 1)
+        return distinct, np.append(np.bincount(_all_found(_finder(distinct)(keys))), 1)
 
     @cached_property
     def _places_in_other(self) -> Callable[[Any], Numbers]:
@@ -395,6 +395,8 @@ class Slicing:
         """
         distinct = self._useful_keys()
         codes = list(map(_finder(distinct), (self._keys(e, self.large) for e in self.slices())))
+        if distinct is not self._repeats[0]:  # but the large side's own
+            codes = list(map(_all_found, codes))
         counts = sum(np.bincount(each[each >= 0], minlength=len(distinct)) for each in codes)
         others = self._keys(self.other, 1 - self.large).assign(row=np.arange(len(self.other)))
         left, right = self._pair(distinct.assign(key=np.arange(len(distinct)))[counts > 0], others)
@@ -451,6 +453,13 @@ def _numbers_in(distinct: Any, keys: Any) -> Numbers:
     if len(places) != len(keys):  # None and NaN are distinct, and yet match
         raise CannotSliceError
     numbers: Numbers = places.fillna(-1).to_numpy(np.int32)
+    return numbers
+
+
+def _all_found(numbers: Numbers) -> Numbers:
+    """pandas 2 may drop a text as a duplicate of one that it equals only up to a NUL."""
+    if (numbers < 0).any():
+        raise CannotSliceError
     return numbers
 
 
