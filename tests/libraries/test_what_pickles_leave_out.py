@@ -21,7 +21,12 @@ def maker():
     return made
 
 
-@pytest.mark.parametrize("place", ["column", "index"])
+wrong_meta = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/cut-chain-believes-a-wrong-meta.md"
+)
+
+
+@pytest.mark.parametrize("place", ["column", "index", pytest.param("hidden", marks=wrong_meta)])
 def test_a_frame_with_two_tables_keeps_a_field_that_is_not_pickled(default, place):
     made = maker()
 
@@ -34,9 +39,10 @@ def test_a_frame_with_two_tables_keeps_a_field_that_is_not_pickled(default, plac
 
     with dask.config.set({"dataframe.convert-string": False}):
         rows = dd.from_map(part, range(20))
+        meta = {"cell": int, "n": int} if place == "hidden" else rows._meta
         for size in 8, 9:
             table = dask.delayed(list)(range(size))
-            rows = rows.map_partitions(lambda rows, _: rows, table, meta=rows._meta)
+            rows = rows.map_partitions(lambda rows, _: rows, table, meta=meta)
         assert rows.map_partitions(fields, meta=("cell", int)).compute().tolist() == [1] * 20
 
 
