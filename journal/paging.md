@@ -84,7 +84,6 @@ that log and then take 600 MiB all finish, where nearly all failed.
 
 ## What it costs
 
-[Checksums](whole-transfers.md#a-damaged-page-file) came later, and multiply these times by up to 2.5.
 `benchmarks/paging.py` times each kind of task with ample memory, and then paged. These are at four times the
 cap, on a disk that others were using too. The ranges are over two to four runs, with caps of 384 and 512 MiB.
 

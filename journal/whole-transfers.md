@@ -48,7 +48,7 @@ bytes have come between, the task fails and says so.
 ## A damaged page file
 
 Spilled results and spools are read by our code, which checks them. Pages are read by the kernel in a
-fault, and those of a shared map are written back by it at any time, so a checksum had no moment to be taken or compared.
+fault, and those of a shared map are written back by it at any time, so a checksum has no moment to be taken or compared.
 
 - Summing each 2 MiB as it is dropped, and checking when the task ends, misses a piece that was read
   back and then changed. Those are the ones that matter.
@@ -58,7 +58,7 @@ fault, and those of a shared map are written back by it at any time, so a checks
 - **A private map.** A write then copies its page, and the cache keeps what was read. So it can be
   checked later: before any of it is dropped or punched out, and as the task ends, before its result counts.
 
-The last was built, in `checksums.c`. Each page has a sum of 64 bits, in the file itself, so forks can check what
+The last was built in `a8a50763`, and undone. There each page has a sum of 64 bits, in the file itself, so forks can check what
 they share. The kernel no longer writes anything back: changed pages go through a buffer of 2 MiB, and are summed
 there, because the kernel may write to a thread's storage at any time.
 
@@ -70,4 +70,9 @@ A page that is changed now takes memory twice, and a fault of its own. These are
 | A shared map, with no sums | 3.9 | 9.8 | 11.7 | 10.8 | 3.3 |
 | A private map, with sums | 7.3 | 24.9 | 18.0 | 12.2 | 7.7 |
 
-Each unit is one write and its sums another, with nothing queued behind them, which could be improved.
+Worse, a table that is written at random needs twice its size to stay in memory. A group-by of 8 million keys on a worker of
+384 MiB moved over 6 GB each way with no end in 100 s, in three runs of three, and in another it failed for thrashing. Forks in
+a row took 2.6 times as long. A next attempt should copy each written unit whole and drop its cached original, before it
+pages anything out. It must then count the cache through a map of its own, as `mincore` counts the copies too.
+
+A spill folder on a file system with checksums turns the damage into `SIGBUS`, and the task then moves to another worker.

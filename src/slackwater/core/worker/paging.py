@@ -49,7 +49,6 @@ _OBSTACLES = {
     errno.EMSGSIZE: "another wrote into the midst of an append that was too large for one call",
     errno.EIO: DISK_FAILS,
     errno.EROFS: DISK_FAILS,
-    errno.EBADMSG: DISK_FAILS,  # a checksum has
     errno.ENODEV: "a device may be using its memory",
 }
 

@@ -47,7 +47,7 @@ static int64_t doubt, faults, surveyed_faults, surveyed_at, survey_took, forked_
 static int64_t held_for_forks; /* shared memory that only this process is charged for */
 static int64_t for_worker;
 static int64_t cached, least_held; /* of its paged memory, and of all its memory since it paged out */
-static int huge_pages_off;
+static int huge_pages_off, lacks_files; /* the second: at the latest measure */
 
 int64_t now_us(void) {
     struct timespec now;
@@ -126,7 +126,7 @@ static void measure(int64_t allocated) {
     int64_t statm[6], now = now_us(), spent = issued - credit;
     int was_trimmed = atomic_exchange(&trimmed, 0); /* first, so that a trim that ends meanwhile tells the next too */
     faulted = 0;
-    if (!read_numbers("/proc/self/statm", statm, 6)) { /* out of descriptors: assume the worst */
+    if ((lacks_files = !read_numbers("/proc/self/statm", statm, 6))) { /* so assume the worst */
         pending += spent, trimmed |= was_trimmed;
         return;
     }
@@ -268,6 +268,7 @@ static void keep_to_window(int64_t next) {
     least_held = MIN(least_held, resident + cached);
     int is_due = excess > 0 && resident + cached > least_held + page->window / 32;
     if (!is_due && !(is_paging && has_new_granule())) return;
+    if (lacks_files && total() <= page->limit) return; /* it would fail, and can wait */
     int64_t room = resident + cached - excess;
     int has_moved = page_out(me, room - resident - page->window / 8, room / 2); /* `cached` may be too high */
     measure(0);
@@ -420,14 +421,16 @@ static void begin(void) {
     pending = surge = 0;
 }
 
+static PER_THREAD int was_inside;
+
+/* Nothing can be paged out until the fork is over, so this thread does not wait for room meanwhile. */
 static void before_fork(void) {
     struct rusage usage;
     if (is_root && page->free_heap > MIB) malloc_trim(0); /* or both would copy it on reuse */
     settle(0, 0);
-    int was_inside = inside;
-    inside = 1, pthread_mutex_lock(&lock);
+    was_inside = inside, inside = 1, pthread_mutex_lock(&lock);
     freeze_for_fork(me);
-    pthread_mutex_unlock(&lock), inside = was_inside;
+    pthread_mutex_unlock(&lock);
     getrusage(RUSAGE_SELF, &usage);
     faults = usage.ru_minflt;
     lent = resident + replaced;
@@ -438,7 +441,7 @@ static void before_fork(void) {
     me->covered = lent;
 }
 
-static void after_fork_in_parent(void) { end_fork(0), losses++; }
+static void after_fork_in_parent(void) { end_fork(0), inside = was_inside, losses++; }
 
 static void after_fork(void) {
     end_fork(1), losses++;
@@ -448,6 +451,7 @@ static void after_fork(void) {
     threads = cores = 1;
     uncounted = 0;
     forget_pacing();
+    inside = was_inside;
     if (!page) return;
     begin();
     inherited = resident;

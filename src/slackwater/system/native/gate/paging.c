@@ -1,8 +1,8 @@
 /* Pages this process's own memory, once the worker has given its tree a window.
  *
  * Whenever the window is full, all private memory that has been written to is moved to a file, and
- * that file is mapped privately in its place. The kernel brings it back, for system calls too, a granule at
- * a time and never ahead. What it has brought back counts, and is checked and dropped the next time,
+ * that file is mapped in its place. The kernel brings it back, for system calls too, a granule at
+ * a time and never ahead. What it has brought back counts, and is dropped the next time,
  * unless it is in a small heap.
  *
  * An address has a fixed place in the file, and /proc/self/maps is the only record of what is there.
@@ -22,8 +22,9 @@
 #include <sys/stat.h>
 
 #define NAME "/slackwater-pages-"
-#define MOST_THRESHOLD (16 * MIB) /* above which malloc makes a map */
-#define ZONE ((int64_t)1 << 36) /* of addresses, which has a stretch of the file. The first is for checksums */
+#define UNIT (2 * MIB)          /* is moved whole, if any of it has been written to */
+#define PIECE (16 * MIB)        /* is the most in one write */
+#define ZONE ((int64_t)1 << 36) /* of addresses, which has a stretch of the file */
 #define SCAN_A_TICK (256 * MIB) /* of addresses */
 #define MAPS_A_CAP 1024        /* at most, as a process may have only 65,530 */
 #define HEAP_TURNS 8
@@ -31,13 +32,12 @@
 #define MOST_FROZEN 8
 #define LOWEST_FILE 200 /* clear of the descriptors that scripts choose */
 
-enum kind { OTHER, ANONYMOUS, CURRENT, FROZEN }; /* the last two are maps of our files */
-struct map { char *start, *end; int protection; enum kind kind; int64_t serial, shift; }; /* from address to offset */
+enum kind { OTHER, ANONYMOUS, SHARED, FROZEN }; /* the last two are maps of our files */
+struct map { char *start, *end; int protection; enum kind kind; };
 typedef void visitor(struct map map);
 
 int is_paging;
 static int file = -1, pagemap, error, frozen[MOST_FROZEN], frozen_count, inherited_count, zone_count;
-static int64_t serial, serials[MOST_FROZEN]; /* in the names of the current file, and of the frozen ones */
 static int64_t inode, zones[MOST_ZONES], granule;
 static cell forking;
 
@@ -45,11 +45,10 @@ static void check(long outcome) {
     if (outcome < 0 && !error) error = errno;
 }
 
-static struct map parse(char *line, int64_t number) {
+static struct map parse(char *line, int is_ours) {
     struct map map = {(char *)strtoull(line, &line, 16), (char *)strtoull(line + 1, &line, 16)};
     map.protection = (line[1] == 'r') * PROT_READ | (line[2] == 'w') * PROT_WRITE | (line[3] == 'x') * PROT_EXEC;
-    map.serial = number, map.shift = strtoll(line + 5, NULL, 16) - (int64_t)map.start;
-    if (number) map.kind = number == serial && file >= 0 ? CURRENT : FROZEN;
+    if (is_ours) map.kind = line[4] == 's' ? SHARED : FROZEN;
     else if (strstr(line, "p 00000000 00:00 0 ") == line + 4 && !strstr(line, "[stack]")) map.kind = ANONYMOUS;
     return map;
 }
@@ -58,16 +57,15 @@ static struct map parse(char *line, int64_t number) {
 static int visit_maps(char *from, char *to, visitor *visit) {
     char text[1024], line[96];
     int maps = syscall(SYS_openat, AT_FDCWD, "/proc/self/maps", O_RDONLY | O_CLOEXEC);
-    long size = 0, length = 0, matched = 0, number = 0, is_numbered = 0;
+    long size = 0, length = 0, matched = 0;
     while (from < to && (size = syscall(SYS_read, maps, text, sizeof text)) > 0)
         for (char *at = text; at < text + size; at++) {
             if (length < (long)sizeof line - 1) line[length++] = *at;
             if (NAME[matched]) matched = *at == NAME[matched] ? matched + 1 : *at == *NAME;
-            else if (!(is_numbered |= *at < '0' || *at > '9')) number = 10 * number + *at - '0';
             if (*at != '\n') continue;
             line[length] = 0;
-            struct map map = parse(line, number);
-            map.start = MAX(map.start, from), map.end = MIN(map.end, to), length = matched = number = is_numbered = 0;
+            struct map map = parse(line, !NAME[matched]);
+            map.start = MAX(map.start, from), map.end = MIN(map.end, to), length = matched = 0;
             from = MAX(map.start, map.end);
             if (map.start < map.end) visit(map);
         }
@@ -91,8 +89,8 @@ static int64_t offset_of(char *address) {
     int64_t zone = (intptr_t)address / ZONE, at = 0;
     while (at < zone_count && zones[at] != zone) at++;
     if (at == MOST_ZONES) error = EFBIG;
-    else if (at == zone_count) zones[zone_count++] = zone, check(syscall(SYS_ftruncate, file, (zone_count + 1) * ZONE));
-    return (at + 1) * ZONE + (intptr_t)address % ZONE;
+    else if (at == zone_count) zones[zone_count++] = zone, check(syscall(SYS_ftruncate, file, zone_count * ZONE));
+    return at * ZONE + (intptr_t)address % ZONE;
 }
 
 /* The kernel would otherwise read ahead as far as it likes. */
@@ -101,27 +99,26 @@ static void advise(struct map map) {
     syscall(SYS_madvise, map.start, map.end - map.start, granule == UNIT ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
 }
 
+static void map_file(struct map map, int flags) {
+    int64_t offset = offset_of(map.start);
+    check(syscall(SYS_mmap, map.start, map.end - map.start, map.protection, flags | MAP_FIXED, file, offset));
+    advise(map);
+}
+
 static void drop_frozen(void) {
     for (int i = 0; i < frozen_count; i++) posix_fadvise(frozen[i], 0, 0, POSIX_FADV_DONTNEED);
 }
 
-static void check_frozen(void) {
-    for (int i = 0; i < frozen_count; i++) check(check_pages(frozen[i], ZONE, INT64_MAX));
-}
-
-/* Within one unit. It may hold this library's variables, so none is set between the write and the map. */
+/* It may hold this library's variables, so none is set between the write and the map. */
 static void move(struct map map) {
-    int64_t size = map.end - map.start, offset = error ? 0 : offset_of(map.start), was = (int64_t)map.start + map.shift;
-    if (!error) check(write_pages(file, map.start, size, offset));
-    for (int i = 0; map.kind == FROZEN && i < frozen_count; i++) /* from which it has just read the rest */
-        if (serials[i] == map.serial) check(check_pages(frozen[i], was, was + size));
-    if (error) return;
-    page->paged_out += size;
-    if (map.kind == CURRENT) return check(syscall(SYS_madvise, map.start, size, MADV_DONTNEED));
-    check(syscall(SYS_mmap, map.start, size, map.protection, MAP_PRIVATE | MAP_NORESERVE | MAP_FIXED, file, offset));
-    check(syscall(SYS_madvise, map.start, size, MADV_DONTFORK)); /* a raw clone would see later writes */
-    advise(map);
+    int64_t size = map.end - map.start, offset = size && !error ? offset_of(map.start) : 0;
+    if (!size || error) return;
+    long written = syscall(SYS_pwrite64, file, map.start, size, offset);
+    if (written != size) return (void)(error = written < 0 ? errno : ENOSPC);
+    map_file(map, MAP_SHARED);
+    check(syscall(SYS_madvise, map.start, size, MADV_DONTFORK)); /* a raw clone must not write to it */
     if (map.kind == FROZEN) drop_frozen();
+    page->paged_out += size;
 }
 
 static int is_written(char *start, char *end) {
@@ -134,41 +131,34 @@ static int is_written(char *start, char *end) {
     return 0;
 }
 
-/* Only the stretches that are in memory, as the file has the rest. */
-static void move_changes(struct map map) {
-    unsigned char present[UNIT / 4096];
-    int64_t unit = getpagesize(), count = (map.end - map.start) / unit;
-    check(syscall(SYS_mincore, map.start, map.end - map.start, present));
+static void move_written(struct map map) {
+    int is_large = map.kind == FROZEN || (map.kind == ANONYMOUS && map.end - map.start >= LARGE);
+    if (!is_large || map.protection != (PROT_READ | PROT_WRITE)) return;
+    /* The kernel first reads a frozen piece, and copies one that a fork shares. */
+    int64_t piece = map.kind == FROZEN || page->count > 1 ? UNIT : PIECE;
     struct map run = map;
-    for (int64_t first = 0, at = 0; first < count && !error; first = ++at) {
-        while (at < count && present[at] & 1) at++;
-        run.start = map.start + first * unit, run.end = map.start + at * unit;
-        if (at > first && is_written(run.start, run.end)) move(run);
-        else if (at > first && !error) syscall(SYS_madvise, run.start, run.end - run.start, MADV_DONTNEED);
+    for (char *at = run.end = map.start, *next; at < map.end && !error; at = next) {
+        next = MIN(at + UNIT - (uintptr_t)at % UNIT, map.end);
+        int stays = has_frames(at, next);
+        int moves = !stays && ((map.kind == FROZEN && frozen_count == MOST_FROZEN) || is_written(at, next));
+        if (moves) run.end = next;
+        else if (!stays && map.kind == FROZEN && !error) syscall(SYS_madvise, at, next - at, MADV_DONTNEED);
+        if (!moves || (uintptr_t)next % piece == 0) move(run), run.start = run.end = next;
     }
+    move(run);
 }
 
-static void move_written(struct map map) {
-    int is_plain = map.protection == (PROT_READ | PROT_WRITE);
-    int is_large = map.end - map.start >= LARGE && !is_scratch_map(map.start);
-    if (map.kind == OTHER || (map.kind == ANONYMOUS && !(is_large && is_plain))) return;
-    if (map.kind >= CURRENT) advise(map);
-    for (struct map part = map; part.start < map.end && !error; part.start = part.end) {
-        part.end = MIN(part.start + UNIT - (uintptr_t)part.start % UNIT, map.end);
-        if (has_frames(part.start, part.end)) continue;
-        int is_due = map.kind == FROZEN && frozen_count == MOST_FROZEN && is_plain;
-        if (!is_due && !is_written(part.start, part.end)) {
-            if (map.kind >= CURRENT && !error) syscall(SYS_madvise, part.start, part.end - part.start, MADV_DONTNEED);
-        } else if (map.kind == CURRENT && map.protection & PROT_READ) move_changes(part);
-        else if (is_plain) move(part);
-    }
+static void unmap_pages(struct map map) {
+    if (map.kind == SHARED) check(syscall(SYS_madvise, map.start, map.end - map.start, MADV_DONTNEED));
+    if (map.kind >= SHARED) advise(map);
 }
 
 static char *gap; /* where the stretch that nothing maps begins */
 
 static void end_gap(struct map map) {
-    if (map.kind != CURRENT) return;
-    if (gap < map.start) check(punch_pages(file, offset_of(gap), offset_of(gap) + (map.start - gap)));
+    if (map.kind != SHARED) return;
+    if (gap < map.start)
+        syscall(SYS_fallocate, file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset_of(gap), map.start - gap);
     gap = map.end;
 }
 
@@ -177,15 +167,15 @@ static void punch_gaps(void) {
     for (int i = 0; i < zone_count && !error; i++) {
         char *end = (gap = (char *)(zones[i] * ZONE)) + ZONE;
         each_map(gap, end, end_gap);
-        if (!error) end_gap((struct map){end, end, 0, CURRENT});
+        if (!error) end_gap((struct map){end, end, 0, SHARED});
     }
 }
 
 static struct stat open_file(void) {
     struct stat status = {0};
     if (file < 0) {
-        static char path[sizeof page->page_folder + 96];
-        snprintf(path, sizeof path, "%s" NAME "%ld-%lx-%d", page->page_folder, (long)++serial, (long)page->mark, getpid());
+        static char path[sizeof page->page_folder + 64];
+        snprintf(path, sizeof path, "%s" NAME "%lx-%d", page->page_folder, (long)page->mark, getpid());
         int made = syscall(SYS_openat, AT_FDCWD, path, O_RDWR | O_CREAT | O_EXCL | O_DIRECT, 0600);
         check(made), syscall(SYS_unlinkat, AT_FDCWD, path, 0);
         check(file = fcntl(made, F_DUPFD_CLOEXEC, LOWEST_FILE)), syscall(SYS_close, made);
@@ -205,12 +195,20 @@ static int64_t size_on_disk(void) {
     return 512 * blocks;
 }
 
-/* A file system may have taken the direct writes into its cache. */
+/* sync_file_range does nothing on an overlay, so only a map can say which part to wait for. */
+static void write_back(int64_t offset) {
+    long view = spared < 0 ? -1 : syscall(SYS_mmap, 0L, ZONE, PROT_NONE, MAP_SHARED, file, offset);
+    check(view == -1 ? syscall(SYS_fdatasync, file) : syscall(SYS_msync, view, ZONE, MS_SYNC));
+    if (view != -1) syscall(SYS_munmap, view, ZONE);
+}
+
 static void drop_pages(void) {
-    check(syscall(SYS_fdatasync, file));
-    for (int64_t i = 0; i < zone_count && !error; i++)
-        if (zones[i] != spared) posix_fadvise(file, (i + 1) * ZONE, ZONE, POSIX_FADV_DONTNEED);
-    posix_fadvise(file, 0, ZONE, POSIX_FADV_DONTNEED);
+    unspared_maps(unmap_pages);
+    for (int64_t i = 0; i < zone_count; i++) {
+        if (zones[i] == spared) continue;
+        write_back(i * ZONE);
+        if (!error) posix_fadvise(file, i * ZONE, ZONE, POSIX_FADV_DONTNEED); /* or the disk has older bytes */
+    }
     drop_frozen();
 }
 
@@ -235,7 +233,7 @@ static int has_large_page(char *at) { return granule == UNIT && in_memory((struc
 
 /* A large page at either end of a map is in memory whole. */
 static void count_pages(struct map map) {
-    if (map.kind < CURRENT || (map.start = MAX(map.start, counted_to)) >= map.end) return;
+    if (map.kind < SHARED || (map.start = MAX(map.start, counted_to)) >= map.end) return;
     counted += in_memory(map);
     if (has_large_page(map.start)) counted += MIN((int64_t)((uintptr_t)map.start % UNIT), map.start - counted_to);
     counted_to = map.end + (has_large_page(map.end - getpagesize()) ? -(uintptr_t)map.end % UNIT : 0);
@@ -259,13 +257,6 @@ static int64_t zone_to_spare(int64_t most) {
 }
 
 static int64_t user_time(struct rusage *usage) { return usage->ru_utime.tv_sec * 1000000 + usage->ru_utime.tv_usec; }
-
-static PER_THREAD int64_t excluded; /* of this thread's time, from the task's work */
-
-static int64_t own_time(void) {
-    struct rusage usage;
-    return getrusage(RUSAGE_THREAD, &usage), user_time(&usage);
-}
 
 static struct traffic traffic_of(struct member *me, int64_t mapped) {
     struct rusage usage;
@@ -318,13 +309,15 @@ static void go_on(struct member *me) {
 
 static void move_all(void) {
     check(pagemap = syscall(SYS_openat, AT_FDCWD, "/proc/self/pagemap", O_RDONLY | O_CLOEXEC));
+    for (int64_t i = 0; i < zone_count; i++)
+        if (zones[i] != spared) sync_file_range(file, i * ZONE, ZONE, SYNC_FILE_RANGE_WRITE);
     unspared_maps(move_written);
     drop_pages();
     syscall(SYS_close, pagemap);
     if (frozen_count == MOST_FROZEN)
         for (inherited_count = 0; frozen_count;) syscall(SYS_close, frozen[--frozen_count]);
     counted = 0, counted_to = NULL;
-    every_map(count_pages);
+    if (spared >= 0) each_map((char *)(spared * ZONE), (char *)((spared + 1) * ZONE), count_pages);
     reported = counted, spared = -1;
 }
 
@@ -334,26 +327,17 @@ int page_out(struct member *me, int64_t least, int64_t kept) {
     if (error) page->paging_error = error;
     if (error || forking) return 0;
     int moves = 0;
-    struct rusage usage;
     is_paging = 1;
     hold_still(me);
     if (!forking && (page->window || file >= 0)) open_file();
     if (!forking && !error) {
-        traffic_of(me, 0);
-        excluded -= own_time();
-        check(open_scratch());
-        if (!error) check_frozen();
-        if (file >= 0 && !error) punch_gaps();
+        if (file >= 0) punch_gaps();
         drop_frozen();
         counted = 0, counted_to = NULL, every_map(count_pages);
         if (frozen_count) reported = counted; /* some of which its relatives have read */
         report(counted);
         moves = page->window && (counted >= least || granule != page->granule);
-        if (moves && !error) check(check_pages(file, ZONE, INT64_MAX));
-        if (moves && !error) spared = zone_to_spare(frozen_count ? 0 : kept), granule = page->granule, move_all();
-        close_scratch();
-        getrusage(RUSAGE_SELF, &usage), worked = user_time(&usage); /* summing is not the task's work */
-        excluded += own_time();
+        if (moves) spared = zone_to_spare(frozen_count ? 0 : kept), granule = page->granule, move_all();
         then = traffic_of(me, INT64_MAX);
         me->on_disk = size_on_disk();
     }
@@ -369,7 +353,7 @@ static void fill_spans(struct map map) {
     static uint64_t present[2048]; /* eight pages in each */
     int64_t unit = getpagesize(), words = MAX(page->span / unit / 8, 1), span = 8 * words * unit, size;
     char *at = map.start + -(uintptr_t)map.start % span;
-    for (; map.kind >= CURRENT && to_scan > 0 && to_read > 0; scanned = at += size, to_scan -= size) {
+    for (; map.kind >= SHARED && to_scan > 0 && to_read > 0; scanned = at += size, to_scan -= size) {
         size = MIN(map.end - at, (int64_t)sizeof present * unit) / span * span;
         if (size <= 0 || syscall(SYS_mincore, at, size, present)) return;
         for (int64_t i = 0; i < size / unit / 8; i += words) {
@@ -390,18 +374,23 @@ static void fill_spans(struct map map) {
  * single ones are slow. The kernel has no size between, so a thread of ours adds their neighbours. */
 void read_around(void) {
     to_scan = page->span && granule != UNIT ? SCAN_A_TICK : 0, to_read = page->reserve / 2;
-    if (to_scan) each_map(scanned, (char *)INTPTR_MAX, fill_spans);
+    if (to_scan) visit_maps(scanned, (char *)INTPTR_MAX, fill_spans);
     if ((to_scan > 0 && to_read > 0) || granule == UNIT) {
         page->streams = granule == UNIT ? 0 : streams;
         scanned = NULL, streams = 0;
     }
-    int64_t spent = own_time(); /* none of which is the task's work */
-    page->worked -= spent - excluded;
-    excluded = spent;
+    static int64_t spent; /* by this thread, which is not the task's work */
+    struct rusage usage;
+    getrusage(RUSAGE_THREAD, &usage);
+    page->worked -= user_time(&usage) - spent;
+    spent = user_time(&usage);
 }
 
 static void freeze(struct map map) {
-    if (map.kind == CURRENT) check(syscall(SYS_madvise, map.start, map.end - map.start, MADV_DOFORK));
+    for (char *end = map.end; map.kind == SHARED && map.start < end; map.start = map.end) {
+        map.end = MIN(map.start + ZONE - (uintptr_t)map.start % ZONE, end);
+        map_file(map, MAP_PRIVATE | MAP_NORESERVE);
+    }
 }
 
 /* A fork must not see later writes, so the file is never changed again, and each side starts its own.
@@ -411,8 +400,8 @@ void freeze_for_fork(struct member *me) {
     if (file >= 0 && !zone_count) syscall(SYS_close, file), file = -1; /* nothing was moved to it */
     if (file < 0 || error) return;
     hold_still(me);
-    if (!error) every_map(freeze);
-    serials[frozen_count] = serial, frozen[frozen_count++] = file, file = -1;
+    if (!error) every_map(freeze), drop_pages();
+    frozen[frozen_count++] = file, file = -1;
     go_on(me);
 }
 
@@ -428,7 +417,7 @@ static void note_kind(struct map map) { kinds |= 1 << map.kind; }
 
 static void make_anonymous(struct map map) {
     int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED;
-    if (map.kind >= CURRENT && syscall(SYS_mmap, map.start, map.end - map.start, map.protection, flags, -1, 0L) == -1)
+    if (map.kind >= SHARED && syscall(SYS_mmap, map.start, map.end - map.start, map.protection, flags, -1, 0L) == -1)
         note_kind(map);
 }
 
@@ -439,10 +428,10 @@ int forget_paged(char *start, size_t size) {
 
 /* What can't be looked at is taken to be paged. */
 static int kinds_in(char *start, size_t size) {
-    return kinds = 0, visit_maps(start, start + size, note_kind) ? kinds : 1 << CURRENT;
+    return kinds = 0, visit_maps(start, start + size, note_kind) ? kinds : 1 << SHARED;
 }
 
-int is_paged(char *start, size_t size) { return kinds_in(start, size) >= 1 << CURRENT; }
+int is_paged(char *start, size_t size) { return kinds_in(start, size) >= 1 << SHARED; }
 int is_pageable(char *start, size_t size) { return kinds_in(start, size) >= 1 << ANONYMOUS; }
 
 /* A block that is freed in the heap is written out all the same, and read back to be used again. Small
@@ -451,5 +440,5 @@ int is_pageable(char *start, size_t size) { return kinds_in(start, size) >= 1 <<
 void map_large_blocks(void) {
     static cell is_set;
     if (is_set || atomic_exchange(&is_set, 1)) return;
-    mallopt(M_MMAP_THRESHOLD, MIN(MAX(page->largest / MAPS_A_CAP, LARGE), MOST_THRESHOLD));
+    mallopt(M_MMAP_THRESHOLD, MIN(MAX(page->largest / MAPS_A_CAP, LARGE), PIECE));
 }
