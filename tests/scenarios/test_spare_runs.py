@@ -138,3 +138,22 @@ def test_a_table_whose_second_run_hangs_is_stopped_and_holds_up_nothing():
     night.table.seconds = 1_000.0
     assert night.finish() < 1.2 * UNHELPED
     assert night.table.runs == 2 and night.table.finishes == 1
+
+
+def test_a_part_that_has_moved_to_a_sound_machine_is_not_made_again():
+    night = Night(slowdown=0)
+    stage, cluster = night.stage, night.stage.cluster
+    stage.run_for(0.5)
+    arbiter = stage.scheduler.machine.engine.arbiter
+    moved = [each for each in night.parts if stage.holders(each) == {"w0"}][-3:]
+    source, target = stage.workers["w0"].host.outward, stage.workers["w1"].host.inward
+    usual = source.rate
+    source.rate = target.rate = 1e9  # for these moves alone
+    for each in moved:
+        result, workers = cluster.tasks[each.key].result, cluster.workers
+        arbiter.add(result, workers["w1"], "", instead_of=workers["w0"])
+    assert stage.run_until(lambda: all(stage.holders(each) == {"w1"} for each in moved), 5)
+    source.rate = target.rate = usual
+    stage.cause.slow_tasks("w0", SLOWDOWN)
+    night.finish()
+    assert night.reread and [each.runs for each in moved] == [1, 1, 1]

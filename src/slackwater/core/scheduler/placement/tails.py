@@ -62,6 +62,9 @@ class _Machine:
     def end(self) -> float:
         return self.length * self.seconds / self.slots**2
 
+    def has(self, part: Result) -> bool:
+        return any(each.host == self.host for each in part.holders or ())
+
     def is_busy_with(self, group: Group) -> bool:
         """If not, its end was foretold from tasks of another length."""
         heads = [next(iter(each.assigned.values())).group for each in self.workers]
@@ -164,6 +167,8 @@ class Tails:
         for machine in takewhile(lambda it: it.end > usual, machines[: -MOST_LATE - 1 : -1]):
             task = self._last_task(machine)
             part = None if task is None else _only_large_input(task)
+            if part is not None and not machine.has(part):
+                task, part = next(self._far_end(machine), (None, None))
             if task is None or part is None or not machine.is_busy_with(task.group):
                 continue
             if (delay := maker.delay(part)) is None:
@@ -212,7 +217,8 @@ class Tails:
         return next((task for task, _ in self._far_end(machine)), None) if self._parts else None
 
     def _far_end(self, machine: _Machine) -> Iterator[tuple[Task, Result]]:
-        """The tasks that it would run last and nobody helps yet, each with its one large input."""
+        """The tasks that it would run last and nobody helps yet, each with its one large input.
+        One that has been moved to another machine is not made again."""
         backlogs, most = self._backlogs, 4 * SAMPLE
         rows = [
             [task for queue in backlogs[worker].queues.values() for task in queue.last(most)]
@@ -224,7 +230,8 @@ class Tails:
                 if task not in self._helped:
                     if (part := _only_large_input(task)) is None:
                         return
-                    yield task, part
+                    if machine.has(part):
+                        yield task, part
 
     def _try_one(self, maker: Maker, task: Task, part: Result) -> None:
         """A group's first run goes where its inputs are, busy or not, so as to be judged soon."""
