@@ -38,5 +38,7 @@ same variables and packages. Otherwise the task fails as before, and the error n
 - A thread can't be stopped, so a cancelled guest runs on, as on Dask.
 - A cancelled host keeps its process for up to 60 s, as any task there does. If it is waiting for guests, and no other worker
   is free, a later task fails after `full_timeout`.
-- A host that ends waits up to 30 s for guests that have begun. They then fail, and the error names the cause.
+- A host that ends waits for guests that have begun. After 30 s in which none works, it fails and its process is ended,
+  since [a thread that was left had the next job's variables](bugs/late-guest-has-anothers-variables.md). A guest that has
+  seceded counts as waiting. One that waits unseen for its host's end [hangs](bugs/tied-plugin-holds-up-a-call.md).
 - What a guest prints is shown as its host's. Threads that it starts count as its host's.

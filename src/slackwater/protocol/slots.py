@@ -271,6 +271,7 @@ class Raised(Message):
     sent: bool = False  # as in Done
     wrote: bytes = b""  # as in Done
     is_cut_off: bool = False  # as in Erred
+    is_outstayed: bool = False  # by a guest's thread, so the process must end: see `task.guests`
 
 
 class Rested(Message):

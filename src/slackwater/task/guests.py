@@ -10,6 +10,7 @@ from __future__ import annotations
 import contextlib
 import os
 import pickle
+import select
 import socket
 import struct
 import threading
@@ -30,7 +31,13 @@ from slackwater.serialization.values import Bundle, Packed, Streamed
 from slackwater.system import writes
 from slackwater.task import worker
 
-LINGER_SECONDS = 30.0  # for which a host that has ended waits for guests, which may wait for it
+LINGER_SECONDS = 30.0  # for which a host that has ended waits for idle guests: they may wait for it
+OUTSTAYED = (
+    "A plugin with no scope had this task's children run in its process. When it ended, one of "
+    "them went on waiting, or ran on after it was cancelled, so that process was ended too. "
+    "Declare that plugin's `scope`"
+)
+_LOOK_SECONDS = 0.1
 _TIED = (
     "A plugin with no scope had this task run in the process of the one that waited for it, {}. "
     "Declare that plugin's `scope`"
@@ -60,9 +67,10 @@ class _Channel:
         except (EOFError, pickle.UnpicklingError) as error:
             raise ConnectionError from error
 
-    def break_off(self) -> None:
-        with contextlib.suppress(OSError):  # it is closed
-            self._connection.shutdown(socket.SHUT_RDWR)
+    def has_hung_up(self) -> bool:
+        poller = select.poll()
+        poller.register(self._connection, select.POLLRDHUP)
+        return bool(poller.poll(0))
 
     def close(self) -> None:
         self._file.close()
@@ -77,21 +85,25 @@ class Host:
         self._listener.bind(_address(key))
         self._listener.listen(socket.SOMAXCONN)
         self._changed = threading.Condition()
-        self._guests: dict[int, _Channel] = {}  # by their keys
+        self._guests: dict[int, Guest] = {}  # by their keys
         self._is_open, self._turn = True, threading.Lock()
         self._usher = threading.Thread(target=self._accept, name="slackwater-host", daemon=True)
         self._usher.start()
 
-    def close(self) -> None:
-        """A guest that outstays this fails, though its thread can't be stopped."""
+    def close(self) -> bool:
+        """Waits for guests while any works. If some remain, it returns True, and the process must
+        end: a thread can't be stopped, and would have the next task's variables and marks."""
+        idle = 0.0
         with worker.seceded(bool(self._guests)), self._changed:
-            self._changed.wait_for(lambda: not self._guests, LINGER_SECONDS)
-            self._is_open = False
-            for each in self._guests.values():
-                each.break_off()
+            while self._guests and idle < LINGER_SECONDS:
+                if not self._changed.wait(_LOOK_SECONDS):
+                    works = any(each.is_working() for each in self._guests.values())
+                    idle = max(idle - _LOOK_SECONDS, 0) if works else idle + _LOOK_SECONDS
+            self._is_open, is_outstayed = False, bool(self._guests)
         self._listener.shutdown(socket.SHUT_RDWR)
         self._usher.join()
         self._listener.close()
+        return is_outstayed
 
     def _accept(self) -> None:
         while self._is_open:
@@ -109,10 +121,10 @@ class Host:
                 self._changed.wait_for(lambda: key not in self._guests)  # an earlier run's thread
                 if not self._is_open:
                     return
-                self._guests[key] = channel
+                guest = self._guests[key] = Guest(key, depth, channel, self._turn)
             try:
                 channel.send()
-                Guest(key, depth, channel, self._turn).run(payload)
+                guest.run(payload)
             finally:
                 with self._changed:
                     del self._guests[key]
@@ -129,7 +141,11 @@ class Guest:
         self.key, self.depth, self.step = key, depth, ""
         self.has_seceded = False
         self._channel, self._turn = channel, turn
-        self._waiters, self._has_turn = 0, False
+        self._waiters, self._has_turn, self._is_in_step = 0, False, False
+
+    def is_working(self) -> bool:
+        """On a step that is still wanted."""
+        return self._is_in_step and not self._waiters and not self._channel.has_hung_up()
 
     def run(self, payload: bytes) -> None:
         """Until its own process hangs up, which by then has any futures in the result."""
@@ -137,7 +153,7 @@ class Guest:
         steps, carried = program.steps_in(payload), None
         for at, fields in enumerate(steps, 1):
             (given,) = self._channel.receive()
-            self._has_turn = self._turn.acquire()
+            self._has_turn = self._is_in_step = self._turn.acquire()
             try:
                 step = program.Step(*fields)
                 self.step = step.name
@@ -145,6 +161,7 @@ class Guest:
                 outcome: Any = "returned", _packed(carried if at == len(steps) else None)
             except BaseException as error:
                 outcome = "raised", (pack_exception(error), describe_exception(error))
+            self._is_in_step = False
             self._give_up_turn()
             page: Any = writes.page
             self._channel.send(*outcome, (page.files_left, page.has_appended, page.has_sent))
@@ -193,7 +210,7 @@ class Visit:
                 del given
                 message = self._await_outcome()
         except ConnectionError:
-            why = f"which was lost, or had ended {LINGER_SECONDS:g} s before"
+            why = f"which was lost, or had ended and left it waiting for {LINGER_SECONDS:g} s"
             raise RuntimeError(_TIED.format(why)) from None
         page: Any = writes.page
         kind, outcome, (page.files_left, page.has_appended, page.has_sent) = message

@@ -70,6 +70,8 @@ class Endings:
         assert task is not None
         spent = [stub for stub in slot.kept if stub.key in raised.spent]
         self.leave(slot, raised.tainted)
+        if raised.is_outstayed and not slot.is_ending:
+            self._slots.end(slot)
         if raised.spent:
             for stub in filter(self._store.has, spent):
                 self._store.damaged(stub)

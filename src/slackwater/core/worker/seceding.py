@@ -98,13 +98,14 @@ class Seceding:
         ]
 
     def _kept_from_home(self) -> list[tuple[Task, str]]:
-        """Those that a task which is seen to wait may be waiting for."""
+        """Those that a task which is seen to wait may be waiting for. One that was stopped will
+        soon be ended anyway, so only its possible children are refused."""
         since = self._store.now - PATIENCE_SECONDS
         return [
             (task, plugin)
             for task, home, plugin in self._behind_homes()
             if (home.has_seceded or home.is_blocked)
-            and (home.started < since or task.run.depth > _depth(home))
+            and ((home.started < since and not _is_stopped(home)) or task.run.depth > _depth(home))
         ]
 
     def _refuse_calls(self, elapsed: float) -> None:
@@ -176,6 +177,10 @@ class Seceding:
         line = self._slots.setup.lines.get(slot.line)
         is_older = (line and line.template) not in (None, *slot.lineage())
         return not slot.task.ousted and (is_older or slot.left_behind > LEFT_BEHIND)
+
+
+def _is_stopped(slot: Process) -> bool:
+    return slot.task is not None and slot.task.abandoned
 
 
 def _depth(slot: Process) -> int:

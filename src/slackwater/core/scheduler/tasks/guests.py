@@ -15,7 +15,7 @@ from slackwater.core.state.records import RUNNING, Task
 def send_to_elder(cluster: Cluster, task: Task, is_last_resort: bool = False) -> bool:
     """False if it can't go there, has no need to, or has been there in vain."""
     options, known = task.options, cluster.guests
-    if options is None or options.alone or options.gang or known.get(task.key):
+    if options is None or options.alone or options.gang or options.sets_up or known.get(task.key):
         return False
     if not (is_last_resort or options.parent in known):
         return False
