@@ -33,7 +33,8 @@ same variables and packages. Otherwise the task fails as before, and the error n
 ## Costs and limits
 
 - A parent's first guest waits about 3 s for each worker that has to refuse it. Twenty parents on two workers took 21 s, and
-  1,000 empty guests 25 s, on a busy machine with the cluster's start. Inputs and results are copied twice more.
+  1,000 empty guests 25 s, on a busy machine with the cluster's start. Inputs and results are copied twice more, and
+  [large ones may not fit](bugs/large-guests-crowd-each-other-out.md).
 - A guest can't take or return what can't be pickled.
 - A thread can't be stopped, so a cancelled guest runs on, as on Dask.
 - A cancelled host keeps its process for up to 60 s, as any task there does. If it is waiting for guests, and no other worker

@@ -38,6 +38,7 @@ OUTSTAYED = (
     "Declare that plugin's `scope`"
 )
 _LOOK_SECONDS = 0.1
+_PIECE_BYTES = 1 << 20
 _TIED = (
     "A plugin with no scope had this task run in the process of the one that waited for it, {}. "
     "Declare that plugin's `scope`"
@@ -55,11 +56,16 @@ class _Channel:
             raise ConnectionRefusedError("it is another user's")
         # As a file, so that its use is not taken for a command to a server.
         self._connection, self._file = connection, open(connection.fileno(), "rb", closefd=False)  # noqa: SIM115
+        self._lock = threading.Lock()
 
     def send(self, *message: object) -> None:
-        rest = memoryview(pickle.dumps(message, 5))
+        with self._lock:
+            pickle.dump(message, self, 5)  # which copies no large buffer
+
+    def write(self, data: bytes) -> None:
+        rest = memoryview(data)
         while rest:
-            rest = rest[os.write(self._connection.fileno(), rest) :]
+            rest = rest[os.write(self._connection.fileno(), rest[:_PIECE_BYTES]) :]
 
     def receive(self) -> Any:
         try:

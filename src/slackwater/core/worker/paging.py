@@ -103,7 +103,9 @@ class Paging:
         self._pagers = [each for each in self._pagers if each.pager and each in self._slots.all]
         slots = self._slots
         has_others = slots.queue or any(each.task and not _waits(each) for each in slots.all)
-        running = [e for e in self._pagers if e.task and not (_waits(e) and has_others)]
+        hosts = {e.task.run.host for e in slots.all if e.task and not e.has_seceded}  # at work
+        busy = [e for e in self._pagers if e.task and (e.task.run.key in hosts or not _waits(e))]
+        running = busy if has_others else [each for each in self._pagers if each.task]
         share = self._room(running) // max(len(running), 1)
         for slot in self._pagers:
             slot.expected = self._ledger.usable if slot in running else LEAST_WINDOW
