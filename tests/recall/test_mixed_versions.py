@@ -1,6 +1,7 @@
 """The scheduler compares the modules that a job's tasks have imported from their own disks."""
 
 import os
+import time
 from types import SimpleNamespace
 
 import dask
@@ -82,13 +83,17 @@ def test_a_worker_with_no_room_for_copies_mixes_no_job(idle, is_replaced):  # no
         Event("imported").set()
         Event("edited").wait()
 
+    def read_later():
+        time.sleep(1.5)  # a worker dates a submission late, by as long as a task takes to reach it
+        return read()
+
     name = "old_rates"  # which no edition has, as the function's code does not
     (path := idle.modules / f"{name}.py").write_text("RATE = 1")
     idle.start()
     (uploads,) = idle.client.submit(lambda: module_copies.uploads[:1]).result()
     os.makedirs(uploads, exist_ok=True)
     open(f"{uploads}/imported", "x").close()  # so no folder can be made there
-    first = dask.delayed(read)()
+    first = dask.delayed(read_later)()
     paused = dask.delayed(pause)(first)
     job = idle.client.compute([first, dask.delayed(read)(paused)], optimize_graph=False)
     Event("imported", idle.client).wait()
