@@ -5,6 +5,7 @@ import sys
 import threading
 from datetime import UTC, datetime
 from functools import partial
+from glob import has_magic
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from math import inf
 
@@ -181,10 +182,10 @@ class Store(AsyncFileSystem):
 """
 
 
-@pytest.mark.parametrize("name", ["", "/hold"])
+@pytest.mark.parametrize("name", ["", "/hold", "/*", "/h?ld"])
 def test_a_folder_outside_s3_is_kept_unless_an_object_came_while_its_job_waited(desk, name):  # noqa: F811
     def count(system, folder):
-        return len(system.ls(folder + name))
+        return len((system.glob if has_magic(name) else system.ls)(folder + name))
 
     (desk.data / "day").touch()
     call = count, desk.module(STORE.format(str(desk.data))).Store(), "bins://in"

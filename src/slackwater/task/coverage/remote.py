@@ -5,6 +5,7 @@ botocore, Arrow and fsspec say which object they mean. Any other request is know
 
 from __future__ import annotations
 
+import re
 from collections.abc import Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
@@ -177,6 +178,8 @@ def _note_paths(system: Any, paths: Any) -> None:
         looks.note(
             Kind.OBJECT, url := url_of(system, text := path if isinstance(path, str) else "")
         )
+        if (fixed := re.split(r"[*?[]", text)[0]) != text:  # a pattern may find all in its folder
+            url = url_of(system, text := fixed.rpartition("/")[0])
         looks.unanswered[url] = system, text
 
 
