@@ -172,7 +172,8 @@ def share(owners: list[object], set_up: str = "") -> None:
             new.setdefault(id(value), tuple.__new__(type(value), members))
     for _, name, value, put in searched if new else ():
         if put and id(value) in new:
-            put(name, new[id(value)])
+            with contextlib.suppress(AttributeError):  # a read-only slot, as a partial's arguments
+                put(name, new[id(value)])
 
 
 def after_fork() -> None:
