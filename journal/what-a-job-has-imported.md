@@ -17,7 +17,8 @@ Real imports decide, and the search only adds files to the edition.
   job, or if a graph has read both from one file. Machines may still differ from the start.
 - A process [must not report a version that the job has no use for](bugs/edit-fails-a-job-that-imports-nothing.md).
   It gives way to a new one. If it can't, or the file came with its worker, it reports only once a
-  task of that group has read an attribute of one of the user's modules.
+  task of that group has read an attribute of one of the user's modules, or
+  [may have reached one otherwise](bugs/unseen-use-mixes-a-job.md).
 
 | Option | Outcome |
 |---|---|

@@ -9,9 +9,11 @@ from tests.cluster.fleet import Fleet
 
 def test_set_up_may_give_a_lock_to_its_own_kind_of_partial(tmp_path):
     def set_up():
-        kind = type("Step", (partial,), {"__module__": "__main__"})
-        get_worker().step = kind(lambda lock: lock.locked(), threading.Lock())
+        class Step(partial):
+            pass
+
+        get_worker().stage = Step(lambda lock: lock.locked(), threading.Lock())
 
     with Fleet(tmp_path) as fleet, fleet.start(1, cap="1GiB", slots=2) as client:
         client.run(set_up)
-        assert client.submit(lambda: get_worker().step()).result() is False
+        assert client.submit(lambda: get_worker().stage()).result() is False

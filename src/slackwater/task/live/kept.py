@@ -42,6 +42,7 @@ class _Value:
     is_partition: bool
     used_at: float
     uses: int = 0
+    note_use: Callable[[], None] | None = None  # if it may have something of the user's modules
     could_undo: bool = False  # its changes, had it been loaded for that
     in_doubt: bool = False  # user code has run since it was last found intact
     is_lent: bool = False  # and was given it
@@ -59,10 +60,10 @@ class _Value:
 
 class Kept:
     def __init__(
-        self, arena: ArenaMap, spill_file: SpillFile, must_stay: Callable[[], bool]
+        self, arena: ArenaMap, spill_file: SpillFile, has_users_modules: Callable[[], bool]
     ) -> None:
-        """`must_stay` says that the process may have state that each of its forks would repeat."""
-        self._must_stay = must_stay
+        """With the user's modules, a process may have state that each of its forks would repeat."""
+        self._has_users_modules = has_users_modules
         self.code: tuple[str, ...] = ()
         self.arena = arena
         self.spill_file = spill_file
@@ -126,7 +127,8 @@ class Kept:
                         kept.watch.prime()
                 keys = [key for key, _, _ in own]
                 is_wanted = bool(keys) and not all(each.is_partition for each in reused)
-                forkable = is_wanted and not self._must_stay() and forking.can_fork_after_loading()
+                may_fork = is_wanted and not self._has_users_modules()
+                forkable = may_fork and forking.can_fork_after_loading()
                 if isinstance(ask(Loaded(keys, fresh, forkable)), Hold):
                     self._bequeath(own)
                     return None
@@ -138,6 +140,8 @@ class Kept:
         self._lent.add(name)
         kept.is_lent, kept.used_at = True, time.monotonic()
         kept.uses += 1
+        if kept.note_use:
+            kept.note_use()
         given += kept.generators
         kept.watch.restore_classes()
         if kept.watch.undoing:
@@ -173,6 +177,10 @@ class Kept:
         kept = _Value(value, watch, generators, is_large, placed.is_partition, time.monotonic())
         kept.watch.sees_all &= descriptors.open_files().items() <= files.items()
         kept.could_undo = watch.sees_all and not is_changed and placed.size <= MOST_UNDONE
+        if self._has_users_modules():
+            from slackwater.task.uploads.uses import note_for_later  # few processes need it
+
+            kept.note_use = note_for_later()
         self._values[self._name(placed)] = kept
         self._are_in_doubt, self._tidy_until = False, 0.0
         return True

@@ -35,12 +35,12 @@ def users_modules() -> list[object]:
 
 
 def is_users_own(module_or_class: object) -> bool:
-    return is_users_package(_package_of(module_or_class))
+    return is_users_package(package_of(module_or_class))
 
 
 def search(owners: list[object], first: int) -> Iterator[tuple[int, Any, Any, _Put | None]]:
     """Members, the nearest first, each with a digest of the way to its owner."""
-    own = set(map(_package_of, owners)) - {"slackwater", *sys.stdlib_module_names}
+    own = set(map(package_of, owners)) - {"slackwater", *sys.stdlib_module_names}
     is_users = functools.cache(lambda package: package in own or is_users_package(package))
     due: list[tuple[int, Any]] = [(first, owners)]
     seen: set[int] = set()
@@ -75,7 +75,7 @@ def _members(owner: Any, is_users: Callable[[str], bool]) -> Iterator[tuple[Any,
             yield "cell_contents", owner.cell_contents, owner.__setattr__
     elif kind is MethodType:
         yield "self", owner.__self__, None
-    elif kind in (worker.Worker, SimpleNamespace) or is_users(_package_of(owner)):
+    elif kind in (worker.Worker, SimpleNamespace) or is_users(package_of(owner)):
         yield from _attributes(owner, is_users)
 
 
@@ -90,7 +90,7 @@ def _attributes(
         yield from [(name, value, put) for name, value in vars(owner).items()]
         yield "bases", owner.__bases__, None
     else:
-        bases = (base for base in kind.__mro__[:-1] if not is_users(_package_of(base)))
+        bases = (base for base in kind.__mro__[:-1] if not is_users(package_of(base)))
         methods = (it for base in bases for it in vars(base).values() if type(it) is FunctionType)
         of_library = {name for each in methods for name in each.__code__.co_names}
         with contextlib.suppress(AttributeError):
@@ -104,7 +104,7 @@ def _attributes(
                     yield name, slot.__get__(owner), functools.partial(object.__setattr__, owner)
 
 
-def _package_of(value: Any) -> str:
+def package_of(value: Any) -> str:
     if (kind := type(value)) in (ModuleType, FunctionType):
         module = (vars(value) if kind is ModuleType else value.__globals__).get("__name__")
     else:

@@ -207,8 +207,8 @@ class OnDisk:
 
     def end_task(self, order: Execute, outcome: Outcome | None) -> None:
         """What `run` writes is an edit like any other."""
+        is_used = not self._uses or self._uses.end_task()
         if not order.sets_up:
-            is_used = not self._uses or self._uses.end_task()
             mark_tasks_work()
             if is_used and self._own and isinstance(outcome, Result):
                 outcome.imported = self._report(order.group)
