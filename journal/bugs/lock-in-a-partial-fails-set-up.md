@@ -6,4 +6,4 @@ Status: fixed
 - **Showed as:** Sharing the set-up's locks raised `AttributeError: readonly attribute`.
 - **Cause:** The tuple of arguments was to be replaced, and its slot is read-only.
 - **Fix:** Such a slot keeps its tuple, so that lock stays each process's own, as in a plain `partial`.
-- **Test:** `tests/cluster/test_read_only_locks.py`
+- **Test:** `tests/cluster/test_read_only_locks.py::test_set_up_may_give_a_lock_to_its_own_kind_of_partial`
