@@ -49,3 +49,14 @@ processes as cores.
 shared their loopback addresses and their token, so another test's worker could take a killed worker's port and answer for it. The
 scheduler then rightly stopped waiting. Narrowing `ip_local_port_range` to 400 ports, in a network namespace, makes such meetings
 common: the test failed 3 of 24 times beside other fleets, and 0 of 40 once each test process had addresses of its own.
+
+The same search, of five full runs on crowded cores, found these too.
+
+| Cause | In | Remedy |
+|---|---|---|
+| [A new thread took a closed stream's descriptor](bugs/new-thread-takes-a-closed-stream.md) | The product | Fixed |
+| [One long system call passed the cap](bugs/long-call-passes-the-cap-on-crowded-cores.md) | The product | Fixed: 11 of 70 runs failed, and then 0 of 152 |
+| A paged task was taken to thrash, in `test_paging.py` and `test_trees.py` | The product | The verdict leaves out time lost to a busy machine, and the [pages' checksums](bugs/damaged-page-file-goes-unnoticed.md) are undone |
+| A worker exited when it could not make a gate | The product | It tries again |
+| A write was confirmed while its folder still named a standby that it had left behind, in `test_doubt.py` | The product | Fixed |
+| A worker dated a submission after the test's import, in `test_mixed_versions.py` | The test, as the error is allowed | It imports 1.5 s later, which is a margin of time and no event |

@@ -14,6 +14,7 @@ from _queue import SimpleQueue  # `queue` would add a native module to every tas
 from collections.abc import Callable, Iterator
 from functools import partial
 
+from slackwater.task.process.own_threads import start_ahead
 from slackwater.config.limits import MIB
 from slackwater.system import pages
 from slackwater.system.cgroups import usable_cores
@@ -39,7 +40,9 @@ class Prefaulter:
         """A process that never has room for such a block never gets the thread."""
         self.in_task = True
         if not self._started and self._threads and self._allowance.page.limit > 2 * LEAST_MAPPED:
-            self._started = _start(self._keep_looking)
+            with contextlib.suppress(RuntimeError):  # there is no room for a thread
+                start_ahead(self._keep_looking)
+                self._started = True
 
     def _keep_looking(self) -> None:
         untouched = 0

@@ -22,6 +22,7 @@ from slackwater.protocol import observing
 from slackwater.protocol.base import Output, sendable
 from slackwater.system.linux import memfd_create
 from slackwater.task.link import Link
+from slackwater.task.process.own_threads import start_ahead
 from slackwater.task.process.stacks import current_frames
 
 # A short job needs frequent samples, and a long one has plenty without them.
@@ -87,7 +88,7 @@ class Witness:
         self._alarm = _thread.allocate_lock()
         self._alarm.acquire()
         self._asleep = True
-        _thread.start_new_thread(self._run, ())  # unknown to `threading`, and so to user code
+        start_ahead(self._run)
 
     def _run(self) -> None:
         signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())  # they are the task's
