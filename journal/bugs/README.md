@@ -6,41 +6,40 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 Worst first.
 
-- [A resumed script that reads how much is left takes finished tasks for the rest](resumed-script-counts-what-is-left.md)
-- [A script that starts over repeats files that its tasks name at random](starting-over-repeats-a-random-name.md)
+- [A snapshot from before a cluster's last new name leads under the next one](old-folder-leads-after-two-new-names.md)
+- [A script that starts over replaces a backup made by hard link](starting-over-replaces-a-linked-backup.md)
+- [A resumed script that counts its tasks' files takes finished tasks for the rest](resumed-script-counts-what-is-left.md)
 - [A script that has ended runs again if its end was never reported](ended-script-runs-again.md)
-- [The guard's stop cuts short a write of a program that lacks the gate](unhooked-program-is-cut-short.md)
-- [Two old standbys believe an etcd that is as old, under a new name](two-old-folders-and-an-old-etcd.md)
-- [A folder that is rolled back unmarked can hide a later standby](unmarked-old-folder-hides-a-later-standby.md)
-- [A restarted script's set-up clears its tasks' table before the script is refused](set-up-clears-a-table-before-it-is-judged.md)
-- [A script that starts over repeats an update that goes by way of a backup](update-through-a-backup-is-repeated.md)
+- [A second run repeats `mkdir`, and a write to a named pipe](second-run-repeats-a-mkdir.md)
+- [A program without the gate loses part of a write if it must itself be stopped](stopped-program-is-cut-short.md)
+- [A resumed script removes an empty folder that its task has made](resumed-script-removes-a-tasks-empty-folder.md)
+- [A script that starts over takes names and sizes from the lost run's output](starting-over-lists-the-lost-runs-output.md)
+- [A failing task or a set-up reads the lost run's output unseen](failing-task-reads-the-lost-runs-output.md)
+- [A script that starts over reads the lost run's rows through a view](view-reads-the-lost-runs-rows.md)
+- [A job can mix two versions of a module through an object that another job has left in a library](object-left-in-a-library-mixes-a-job.md)
+- [A set-up's lock on the worker keeps no other task out under a few names](lock-is-not-found.md)
 - [Bits that flip in a page file change a paged task's memory](damaged-page-file-goes-unnoticed.md)
 - [Arrow's chunks can still differ from one machine's](arrow-chunks-still-differ.md)
-- [`restart` misjudges whose a set-up's module is, if its name was worked out](restart-misjudges-whose-a-module-is.md)
-- [A module that a running task has rewritten is run in its old version by other tasks](running-tasks-module-is-not-seen.md)
-- [An edit of a module that the client did not read can reach a job that is under way](edit-of-a-module-that-the-client-lacks.md)
-- [Outside S3, the cache keeps an answer for a folder that changed while its job waited](cache-keeps-a-passing-object-outside-s3.md)
-- [A restore revives a token that was ended after the backup](restore-revives-ended-token.md)
-- [Many threads whose page faults are not counted can pass a small cap](uncounted-threads-pass-the-cap.md)
-- [A full worker starts a base process with no room reserved for it](base-starts-with-no-room.md)
-- [On crowded cores, one long system call that the gate does not see can pass the cap](long-call-passes-the-cap-on-crowded-cores.md)
-- [With two zones, losing the scheduler's zone kills the other's running tasks](losing-the-small-zone-kills-the-large-zones-tasks.md)
+- [A job that has yet to import a module runs an edit that came after its submission](first-import-runs-a-later-edit.md)
+- [A process that can't end runs an edited module's old version for later jobs](process-that-cannot-end-runs-an-old-module.md)
+- [A module that a running task has rewritten is not seen after a signal from outside the cluster](pipe-does-not-publish-a-module.md)
+- [Ties differ after rows become a frame twice](ties-differ-after-two-conversions.md)
+- [`repartition(partition_size=...)` cuts persisted categories elsewhere](persisted-categories-are-smaller.md)
+- [A chain that is cut between tables believes a wrong `meta`](cut-chain-believes-a-wrong-meta.md)
+- [A restore with no witness believes an ended token in `SLACKWATER_TOKEN`](restore-believes-an-ended-token-that-it-is-given.md)
+- [Hundreds of threads that block their signals can pass the cap while they are paged](paged-threads-pass-the-cap.md)
 - [A link that is ten times slower sets the pace of a shuffle that has begun](tenfold-slower-link-gets-no-verdict.md)
-- [An array's steps take all their tables in one task](arrays-steps-keep-their-tables-together.md)
-- [A sick machine's result is made again, though a healthy worker has fetched it since](sound-copy-calls-off-no-run.md)
+- [An array's steps, and delayed calls, take all their tables in one task](arrays-steps-keep-their-tables-together.md)
 - [With a tied plugin, a call waits for the running task, and two tasks that meet unseen never end](tied-plugin-holds-up-a-call.md)
-- [With a tied plugin, tasks that start tasks fail once every worker has one waiting](tied-plugin-fails-nested-tasks.md)
-- [With a tied plugin, a job that imports numba makes jobs with other variables fail](tied-plugin-refuses-a-second-job.md)
 - [A group-by fails if one partition's groups take several times the cap](one-partitions-groups-must-fit.md)
-- [A task beside its idle forks fails where it could be paged](idle-fork-is-not-paged.md)
 - [A small script can be killed for memory on a small, busy worker](script-is-refused-though-it-fits.md)
-- [Shuffles in a row fail under constant losses, with little disk and no store](shuffles-with-little-room-never-end.md)
 - [A loop of persists keeps every task, if the state folder has no room for its results](large-loop-keeps-every-task.md)
-- [An actor can't import its job's packages in a call from outside that job](actor-loses-its-jobs-packages.md)
-- [An actor's thread has no default client between calls](actors-thread-has-no-client-between-calls.md)
-- [The first `user add` ends Optuna storages that were given an object](first-user-ends-a-running-study.md)
-- [Off Linux, a local scheduler refuses a dataframe that is already planned](laptop-refuses-a-planned-frame.md)
 - [Some scripts are refused a restart that would have done no harm](harmless-restarts-are-refused.md)
+- [Two versions of a module can fail a job that uses only the user's other modules](edit-fails-a-job-of-other-modules.md)
+- [An outer merge of two large sides is paged, and may fail](outer-merges-smaller-side-must-fit.md)
+- [The first `user add` ends Optuna storages that may write files](first-user-ends-a-study-in-files.md)
+- [Beside a tied plugin, children with large inputs may fail for memory though each would fit](large-guests-crowd-each-other-out.md)
+- [A queued `once` task fails as its worker returns, if its user has a maximum](recalled-once-task-fails-unbegun.md)
 - [A stored partition that is larger than the cap is loaded whole, and paged, by every task that takes it](stored-partition-is-paged-by-every-task.md)
 - [A large inventory takes more than one policy cycle](large-inventory-takes-cycles.md)
 - [Tasks with side effects that wait for each other are held up in turn](writers-that-meet-wait-in-turn.md)
@@ -93,12 +92,14 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A folder behind an access point could not be read](access-point-cannot-be-read.md)
 - [An actor forgot what it had added to its class](actor-forgets-its-class-attributes.md)
 - [An actor lost its client between calls](actor-loses-its-client.md)
+- [An actor can't import its job's packages in a call from outside that job](actor-loses-its-jobs-packages.md)
 - [A call of another environment's actor hung](actor-of-another-environment-hangs.md)
 - [Beside a tied plugin, another task's crash ended an actor](actor-shares-a-tied-plugins-process.md)
 - [An actor that changed a setting refused other callers](actor-with-a-setting-refuses-callers.md)
 - [A call of an actor overtook earlier ones](actors-call-overtakes-earlier-ones.md)
 - [An actor's method that raised `CancelledError` or `SystemExit` dropped the calls behind it](actors-cancelled-method-drops-later-calls.md)
 - [An actor's lock was released as its call ended](actors-lock-is-held-twice.md)
+- [An actor's thread has no default client between calls](actors-thread-has-no-client-between-calls.md)
 - [With a store, one small published result keeps `adapt` from reaching zero](adapt-keeps-a-worker-for-a-published-mean.md)
 - [An adaptive cluster never grew for ranks](adapt-never-starts-ranks.md)
 - [`adapt` stopped growing while it retired a worker whose task had seceded](adapt-stops-growing.md)
@@ -145,6 +146,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Partitions from `Bag.to_delayed()` could not leave their process](bag-to-delayed-is-not-listed.md)
 - [A bag's groups arrived empty](bags-groups-arrive-empty.md)
 - [Task processes mix up their positions in a bare descriptor that is read and written](bare-descriptor-has-one-position.md)
+- [A full worker starts a base process with no room reserved for it](base-starts-with-no-room.md)
 - [`get(batch=3)` hung on a queue of two](batch-above-maxsize-hangs.md)
 - [A partition that was made in batches knew more or less of its labels' spacing](batches-change-the-spacing-of-labels.md)
 - [A merge in batches gave floats where one machine gives categories](batches-of-a-merge-lost-a-category.md)
@@ -156,17 +158,21 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Tasks with a resource wait for a long task's end, while another worker is idle](booked-tasks-wait-beside-an-idle-worker.md)
 - [A chain of brief tasks gets a fraction of its share](brief-chain-waits.md)
 - [A stopping worker gives up its results at the first failed write](brief-disk-fault-abandons-save.md)
+- [A moment at the limit of open files failed a paged task](brief-lack-of-files-fails-a-paged-task.md)
 - [A moment's loss of capacity fails an exchange at once](brief-shortage-fails-exchange.md)
 - [`scatter(broadcast=True)` and `replicate` sent a whole copy to every worker from one source](broadcast-enters-each-machine-many-times.md)
 - [A broadcast of integers or zeros was loaded with every item written out](broadcast-is-loaded-whole.md)
 - [A client whose own code kept the GIL lost its futures](busy-client-is-taken-for-gone.md)
 - [A holder that kept the GIL for 30 s failed those who waited](busy-holder-fails-waiters.md)
 - [A new scheduler that is never idle keeps no room for a full disk](busy-journal-has-no-ballast.md)
+- [A paged task on a busy machine was failed for thrashing](busy-machine-passes-for-thrashing.md)
 - [A busy worker keeps its freed disk, and its neighbour runs out](busy-worker-keeps-freed-disk.md)
 - [Rows that tasks write to set-up's C stream are lost](c-stream-is-never-flushed.md)
 - [A cached step of a dataframe changed the order of rows](cache-changes-the-order-of-rows.md)
+- [After a takeover, the cache still found saved results whose files had been deleted](cache-finds-a-deleted-saved-result.md)
 - [The cache gave the answer of another upload](cache-gives-another-uploads-answer.md)
 - [After a takeover, the cache found results whose files had been deleted](cache-hits-deleted-results-after-a-restart.md)
+- [Outside S3, the cache keeps an answer for a folder that changed while its job waited](cache-keeps-a-passing-object-outside-s3.md)
 - [The cache keeps an answer for a bucket's folder that changed while its job waited](cache-keeps-an-object-that-came-and-went.md)
 - [The cache keeps an answer whose set-up or object changed after it was named](cache-keeps-what-changed-after-its-name.md)
 - [The cache missed a file that `run` or a plugin had loaded](cache-misses-a-file-that-set-up-loads.md)
@@ -184,7 +190,9 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A model that tasks had cached got no holder, and half of the slots stayed idle](cached-model-gets-no-holder.md)
 - [A read through a cache gave rows from before the script's own write](cached-read-misses-own-write.md)
 - [A writer under `cache` and `repeatable` cleared its folder, and wrote nothing](cached-repeatable-writer-writes-nothing.md)
+- [A cached step that takes a second table raises `TypeError`](cached-step-cannot-begin-a-stage.md)
 - [The forks for cached tasks each import pandas again](cached-tasks-forks-import-libraries.md)
+- [`client.run` hangs in a task that has had a child beside a tied plugin](call-from-a-host-hangs.md)
 - [A done-callback that waits on `get_executor()` stops every callback of its client](callback-on-executor-deadlocks.md)
 - [Cancelling a new collection destroyed the persisted one that it passed on](cancel-destroys-the-input.md)
 - [Cancelling a frame that was persisted twice leaves the first `persist` running](cancel-leaves-first-persist-running.md)
@@ -204,6 +212,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A released call writes on top of the same call made again](cancelled-call-overwrites-its-repeat.md)
 - [A cancelled run committed half an object, through a future that was cancelled with it](cancelled-future-unwinds-a-stopped-run.md)
 - [A cancelled `await queue.get()` reordered a queue](cancelled-get-reorders-a-queue.md)
+- [Beside a tied plugin, a cancelled parent makes the next task fail](cancelled-parent-fails-the-next-task.md)
 - [A task that was cancelled after it had failed runs when its input is retried](cancelled-task-runs-after-a-retry.md)
 - [A cancelled task's thread took a value from a queue](cancelled-tasks-thread-takes-value.md)
 - [Times compared with a category of texts depend on the cap](categories-compared-with-times-depend-on-the-cap.md)
@@ -213,6 +222,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A file on a tmpfs counts whole for each process that changes it](changed-files-count-whole.md)
 - [A worker of commit 5f49bce7 was admitted, and then could not decode any task](changed-protocol-keeps-its-number.md)
 - [Changes to Enums, Arrow buffers and a masked array's flags reached later tasks](changes-to-trusted-types-are-missed.md)
+- [The check of a write's input repeats its side effects](check-of-a-write-repeats-effects.md)
 - [The fault tests' checker can miss the drop of a last copy that an overtaken run made](checker-excuses-an-adopted-copy.md)
 - [The fault tests excused any second run beside a slow disk](checker-trusts-status-of-a-sick-machine.md)
 - [A restarted parent's old child goes on writing beside the new one](children-outlive-a-restarted-parent.md)
@@ -220,26 +230,33 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`shared --clear` empties another queue than the one named](clear-empties-another-queue.md)
 - [A class's cache that the script cleared comes back](cleared-class-cache-comes-back.md)
 - [After two crashes of the scheduler, a writer whose file was cleared away counts as finished](cleared-writer-returns-after-two-crashes.md)
+- [Scripts that clear all their output were refused a restart](clearings-of-later-stages-go-unseen.md)
+- [A client reconnects with the token that the variable has by then](client-reconnects-with-another-token.md)
 - [A task fails after it has returned, if it pickled a future and closed that future's client](closed-client-fails-finished-task.md)
 - [A task is charged for files on a tmpfs that it did not write](closed-files-are-overcharged.md)
 - [Closed files on a tmpfs did not count against the cap](closed-tmpfs-files-escape-the-cap.md)
 - [A client that closed dropped its calls of an actor](closing-client-drops-actor-calls.md)
 - [A client waited ten minutes for a `LocalCluster` that had been closed](cluster-closed-first.md)
 - [Tasks and scripts that end while a cluster stops run again](cluster-stop-forgets-outcomes.md)
+- [A restart for memory repeated a command on a plain socket](command-is-repeated-for-memory.md)
 - [One thread's `compute` diverted the others to its cluster](compute-diverts-other-threads.md)
 - [A `TemporaryDirectory` that `compute` returns is already deleted](computed-folder-is-deleted.md)
+- [A restart doubted a standby that a confirmed write had left behind](confirmed-write-leaves-a-standby-in-doubt.md)
 - [Constant blocks and views of integers gave other last digits](constant-and-integer-views-are-stored-dense.md)
 - [A script's methods may miss a change to a global until the next submit](copied-methods-miss-a-global.md)
 - [A `.py` file that a task copies loses its time](copied-sources-lose-their-times.md)
 - [`scatter` and `replicate` ignored the kept quota](copies-ignore-kept-quota.md)
 - [A copy to the same names in another store is taken for an update](copy-between-stores-runs-once.md)
 - [A copy that had to be made kept a worker's tasks from ever starting](copy-spills-queued-inputs.md)
+- [A change of a restored copy's token replaces the original's](copys-token-replaces-the-originals.md)
 - [A costly result did not get its second copy back](costly-result-stays-on-one-machine.md)
+- [A process that crashes leaves its folders on the spill disk](crashed-process-leaves-its-folders.md)
 - [A crashed task left a program that had a session of its own](crashed-task-leaves-its-program.md)
 - [A running task stayed on a machine that began to crawl](crawling-machine-keeps-its-tasks.md)
 - [A large CSV file sorted the categories that the user gave](csv-batches-sort-given-categories.md)
 - [Ctrl-C left a lock held, and `release()` did not free it](ctrl-c-leaves-a-lock-held.md)
 - [On Python 3.14, Ctrl-C can stop a client for good](ctrl-c-stops-a-client-on-3-14.md)
+- [A chain that is cut between tables loses what a pickle leaves out](cut-chain-pickles-what-was-passed-on.md)
 - [A scheduler that was cut off calls a healthy lock holder silent](cut-off-scheduler-blames-lock-holder.md)
 - [A scheduler that lost its network ended every session](cut-off-scheduler-drops-all-clients.md)
 - [A cut-off worker fails a job that fits the cluster](cut-off-worker-fails-a-job-as-full.md)
@@ -264,6 +281,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A worker that could open no connection hung every shuffle](deaf-worker-hangs-shuffle.md)
 - [A task's decimal context reaches another client's tasks](decimal-context-reaches-another-client.md)
 - [The default cap left no room under the cgroup's limit](default-cap-equals-cgroup-limit.md)
+- [A write clears its own input, if a delayed call lies between them](delayed-call-hides-a-writes-input.md)
 - [A ballast that someone deletes is not made again](deleted-ballast-is-not-made-again.md)
 - [A scheduler acknowledged writes into a state folder that had been removed](deleted-folder-still-acknowledges.md)
 - [A task runs again after its result was delivered](delivered-task-runs-again.md)
@@ -293,12 +311,16 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Some plugins are torn down with a task process, while others use their files](early-teardown-of-what-cannot-wait.md)
 - [An early teardown still finds what it has removed](early-teardown-sees-what-it-removed.md)
 - [An edit long after `restart` fails every task of a client with a plugin](edit-after-restart-fails-tasks.md)
+- [An edit fails a job that does not import the module](edit-fails-a-job-that-imports-nothing.md)
+- [An edit of a module that the client did not read can mix two versions in a job](edit-of-a-module-that-the-client-lacks.md)
 - [An edit of an empty module fails a job that waits](edit-of-an-empty-module-fails-a-job.md)
 - [A task misses an edit to a class's large table](edit-to-large-class-data-is-missed.md)
 - [An edited function did not reach tasks](edited-function-misses-tasks.md)
 - [One answer came from two versions of an edited module](edited-module-mixes-two-versions.md)
 - [A task's edit of a large container never reaches the worker's teardown](edits-in-a-large-container-are-lost.md)
 - [An edit deep in a large object that a teardown only closes is lost](edits-that-closing-would-save-are-lost.md)
+- [A side effect was repeated if it came just as a task was taken from its machine](effect-as-a-leaving-task-is-killed.md)
+- [A plugin's new SQLite database gives `disk I/O error`](empty-database-of-a-plugin-is-barred.md)
 - [After etcd is restored, a leader's empty folder hides a standby that joined late](empty-folder-hides-later-standby.md)
 - [A fault run excused an empty frame that was made again in other bytes](empty-frame-diverges.md)
 - [An empty partition with large categories could not be sorted](empty-partition-is-sorted-on-disk.md)
@@ -309,6 +331,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A lock did not pass on when the task that held it ended in a tile](ended-member-keeps-lock.md)
 - [A scheduler that is started without its cluster's present name leads beside it](ended-name-leads-again.md)
 - [A lock that a task's thread had taken outlived the task](ended-task-keeps-threads-lock.md)
+- [Nobody hears of an actor's calls that fail after their task has ended](ended-tasks-actor-calls-fail-unheard.md)
 - [A process that was about to be killed crashed its worker](ending-process-crashes-its-worker.md)
 - [A script's Enum of dates can't reach a task](enum-of-dates-fails-to-load.md)
 - [The futures of two equal calls counted as one](equal-calls-count-as-one-future.md)
@@ -338,8 +361,11 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A failed write leaves a hidden folder beside its file](failed-write-leaves-a-folder.md)
 - [A failed write to the store is never tried again](failed-write-to-the-store.md)
 - [A failing spill disk fails a paged task that could move](failing-disk-fails-a-paged-task.md)
+- [A failing spill disk fails a task that has an upload](failing-disk-fails-an-uploads-link.md)
+- [A failing spill disk fails tasks that another worker could page](failing-disk-fails-tasks-that-need-paging.md)
 - [A leader with a failing disk hands over to a standby that then waits for it](failing-leader-strands-its-heir.md)
 - [A LocalCluster whose preload fails starts, and then hangs](failing-preload-hangs-local-cluster.md)
+- [A stored result was published with no stamp, while the store was failing](failing-store-is-not-awaited-for-its-stamp.md)
 - [A second run repeats an update that two of its tasks share](family-repeats-an-update.md)
 - [A fault that names no request or job can stop every start](fault-without-a-culprit.md)
 - [The fence left a connection to DuckDB busy](fence-leaves-duckdb-busy.md)
@@ -381,12 +407,14 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Behind a firewall, each result cost a timeout](firewall-costs-a-timeout-for-each-result.md)
 - [A plain merge crashes the scheduler, and its state folder never opens again](first-merge-crashes-the-scheduler.md)
 - [The first of a plugin's teardowns takes away what the others need](first-teardown-spoils-the-rest.md)
+- [The first `user add` ends Optuna storages that are in memory](first-user-ends-a-running-study.md)
 - [A library hangs its task if its constructor waits for a thread that sleeps](first-wait-deadlocks-loading.md)
 - [After a long outage, the first worker back repeats the tasks that the others had finished](first-worker-back-repeats-the-others-tasks.md)
 - [The first writer after a wide shuffle stalls the scheduler](first-writer-marks-its-lineage-in-one-turn.md)
 - [A user whose minimum is their maximum keeps the worker with the GPU](fixed-share-keeps-the-gpu-worker.md)
 - [Reading 16 files or more through Arrow's file system could fail](folded-fragments-are-taken-for-numbers.md)
 - [`--follow` shows output and ends that are not on record](follow-tells-an-unrecorded-end.md)
+- [A scheduler with many tasks grows with every job](forgotten-jobs-stay-in-memory.md)
 - [A test of forks hung now and then](fork-test-hangs.md)
 - [A forked child's client hung](forked-client-hangs.md)
 - [Forks of a used process repeated rows, and overwrote each other's files](forks-of-used-processes-repeat-rows.md)
@@ -403,12 +431,16 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A full cluster kept a small held result on one machine only](full-cluster-keeps-one-copy-of-held-results.md)
 - [A job that was too large waited for as long as machines kept being replaced](full-cluster-waits-through-losses.md)
 - [On a wrong state folder, a full spill disk deletes the right folder's results](full-disk-deletes-unclaimed-results.md)
+- [A full spill disk fails a second run](full-disk-fails-a-second-run.md)
 - [A full spill disk failed a sliced merge](full-disk-fails-sliced-merge.md)
+- [One worker's full disk fails tasks that other workers could page](full-disk-fails-what-others-could-page.md)
 - [A spill disk that was once full makes a later clean restart lose results](full-disk-loses-catalogue-rows.md)
+- [A full spill disk lets an edit reach a job that is under way](full-disk-mixes-a-modules-versions.md)
 - [A scheduler that starts on a full disk of small blocks dies of SIGBUS](full-disk-of-small-blocks-ends-the-scheduler.md)
 - [A worker whose spill disk had filled went silent, and was given up](full-disk-silences-a-worker.md)
 - [A nearly full disk took its share of a night until its workers paused](full-disk-takes-its-share-until-it-pauses.md)
 - [A full worker's tasks start again elsewhere, unannounced](full-worker-repeats-a-task.md)
+- [`to_sql` empties a table that its own graph reads through a function](function-hides-a-writes-input.md)
 - [An unmarked call's effect is repeated with the chain that it is fused into](fused-call-repeats-its-effect.md)
 - [`Future(key)` and a failed `retire` gave misleading errors](future-from-a-key.md)
 - [A future in a task's exception was released](future-in-an-exception-is-released.md)
@@ -432,10 +464,13 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task that is wrongly expected to be large never starts beside one that polls for it](guessed-need-starves-a-task.md)
 - [A shuffle piles up on the few machines that still reach a half-cut one](half-cut-machine-piles-up-a-shuffle.md)
 - [A machine that reaches the scheduler, but few peers, stalls every shuffle](half-cut-machine-stalls-shuffles.md)
+- [A job that was sent only in part overwrites the rerun when its client returns](half-sent-job-overwrites-the-rerun.md)
 - [A generator whose state had been restored by hand was seeded afresh in each fork](hand-set-state-is-reseeded.md)
 - [An original is used half way through its second run, if both are on one worker](handed-over-original-diverges.md)
 - [A task that only made a hard link made it again](hard-link-is-no-side-effect.md)
 - [A finaliser that destroys nothing keeps its result in one process](harmless-finaliser-pins-result.md)
+- [The fault harness excused any refused retirement beside actors, and a link that was timed too late](harness-excuses-any-refused-retirement.md)
+- [The fault harness misjudged second runs on sick machines, both ways](harness-misjudges-sick-machines.md)
 - [An HDF append on a tight disk ruined the file](hdf-append-on-a-full-disk.md)
 - [A writer that is killed after its headers empties the object](headers-alone-empty-an-object.md)
 - [Tasks ran twice because a healthy machine was swamped](healthy-machines-have-tasks-remade.md)
@@ -451,19 +486,24 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [The history can call a job finished though its client was told of an error](history-calls-a-failed-job-finished.md)
 - [`history` searches the wrong day for a time that has a zone but no date](history-puts-zoned-time-on-wrong-day.md)
 - [Small jobs stop for good on a full state disk](history-uses-up-the-ballast.md)
+- [A second read of a table with Hive partitions misses the cache](hive-table-misses-the-cache.md)
 - [A stalled scheduler cuts tasks' system calls short](holding-interrupts-system-calls.md)
 - [Partitions with many takers each got a process of their own](hot-partitions-churn-processes.md)
 - [A slowly sent shuffle piles up on the first workers to have its lookup table](hot-table-piles-up-a-shuffle.md)
+- [A hung spill disk hangs a task that imports a module of its user's](hung-disk-hangs-an-import.md)
 - [A spill disk that stops answering hangs every worker that reads from it](hung-disk-hangs-readers.md)
+- [An upload to a hung spill disk silences the worker](hung-disk-silences-a-worker.md)
 - [A plugin that hung stopped every task, and could not be withdrawn](hung-plugin-stops-every-task.md)
 - [A task with a large input stays on a worker whose disk has hung](hung-read-keeps-its-task.md)
 - [A disk that hangs as a task writes its result is not noticed](hung-write-of-a-result-is-unseen.md)
+- [A task beside its idle forks fails where it could be paged](idle-fork-is-not-paged.md)
 - [An idle connection to SQLite makes other tasks start again when the scheduler stalls](idle-lock-restarts-other-tasks.md)
 - [An idle worker that has imported libraries refuses a retiring worker's result](idle-process-blocks-handover.md)
 - [Idle processes were killed with unwritten rows](idle-processes-are-killed-with-rows.md)
 - [A restarted scheduler with no tasks frees a lock whose holder is still running](idle-scheduler-frees-a-held-lock.md)
 - [A task with many waiting threads makes a nearly empty worker count as full](idle-threads-fill-the-cluster.md)
 - [Set-up that ignored SIGCHLD hung its worker](ignoring-sigchld-hangs-worker.md)
+- [A job whose function imports a module in its body mixes two versions](import-in-a-body-has-no-edition.md)
 - [`da.image.imread` reads a relative path in the worker's folder](imread-reads-workers-folder.md)
 - [`to_json(indent=2)` wrote other bytes than Dask's](indented-json-differs-from-dasks.md)
 - [A task's change to an index's cached array reached later tasks](index-cache-leaks-between-tasks.md)
@@ -475,14 +515,17 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An input was fetched from a disk that was known to be slow, though a sound worker had it](inputs-are-fetched-from-a-slow-disk.md)
 - [Installed with no C compiler, every worker died of signal 11](install-without-a-compiler.md)
 - [A value that loading kept in a module turned into other results' bytes](interned-value-turns-into-other-data.md)
+- [Ctrl-C in a loop over `as_completed` drops a result](interrupt-drops-a-streams-result.md)
 - [After Ctrl-C, an executor could wait for ever](interrupted-executor-never-shuts-down.md)
 - [`nodes` prints tracebacks beside its one error](interrupted-worker-prints-tracebacks.md)
+- [A write that was interrupted while it waited held up later ones for good](interrupted-write-holds-up-later-ones.md)
 - [`isin` of a frame's own column saw only one batch, or one file](isin-of-own-column-sees-one-batch.md)
 - [`isin([1, None])` dropped the null rows of a large file](isin-with-none-drops-rows.md)
 - [The `FSSPEC_` variables of a job are ignored, once its worker has imported fsspec](job-ignores-its-fsspec-variables.md)
 - [A job is refused during a restart, after an upgrade was undone](job-is-refused-after-an-undone-upgrade.md)
 - [A job runs the module that the job before it generated](job-keeps-the-last-jobs-generated-module.md)
 - [A job runs an earlier job's copy of a module](job-runs-an-earlier-jobs-copy-of-a-module.md)
+- [A job waits for ever where every disk refuses its plugin](job-waits-for-ever-for-a-refused-plugin.md)
 - [An error in one joblib call cancels another in the same `parallel_config` block](joblib-call-cancels-another.md)
 - [joblib's later calls run without their job's variables and packages](joblib-calls-miss-their-variables.md)
 - [joblib calls that write into a shared memory map write into copies](joblib-memmap-writes-vanish.md)
@@ -501,6 +544,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A second run that was killed is not repeated if it falls to the original's holder](killed-second-run-is-skipped-at-the-holder.md)
 - [A killed worker left its tasks' programs running](killed-worker-leaves-its-programs.md)
 - [One call's arguments are copied apart through labels and slots](labels-and-slots-are-copied-apart.md)
+- [Off Linux, a local scheduler refuses a dataframe that is already planned](laptop-refuses-a-planned-frame.md)
 - [Off Linux, a local scheduler refused a rechunked array](laptop-refuses-a-rechunked-array.md)
 - [One large checkpoint switched second copies off for every user](large-checkpoint-switches-off-second-copies.md)
 - [A large Zarr chunk's checksum was not verified](large-chunk-skips-its-checksum.md)
@@ -513,6 +557,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Two large partitions among 600 did not fit a task that they fit among 500](large-members-do-not-fit-their-user.md)
 - [One user's large working folder holds up everybody's scripts](large-project-holds-up-others-scripts.md)
 - [A large set needs four times its table to be stored](large-set-no-longer-fits.md)
+- [A left merge with a large table of text keys seems to hang](large-text-table-thrashes.md)
 - [A task that fits a cap of 384 MiB is refused under one of 416](larger-cap-refuses-a-task.md)
 - [A value that only an absent worker could hold is refused](larger-worker-away-fails-scatter.md)
 - [A pause or restart of the largest worker fails the tasks that only it can hold](larger-worker-away-fails-task.md)
@@ -529,6 +574,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A client that is late back after a scheduler restart loses results](late-client-loses-results.md)
 - [A task that finished before it was stored runs again if its client is late](late-clients-finishes-are-dropped.md)
 - [An argument's copy that outlives its task saves nothing](late-copy-saves-nothing.md)
+- [A child that outlasts its parent beside a tied plugin goes on with the next job's variables](late-guest-has-anothers-variables.md)
 - [A large model after a shuffle stalls the scheduler](late-model-stalls-the-scheduler.md)
 - [A restarted worker could take a late answer by post for its own](late-posted-answer-taken-after-a-restart.md)
 - [A script that removes its tasks' files just before it is lost does not get them again](late-removal-is-not-reported.md)
@@ -561,20 +607,27 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A `LocalCluster` takes a running cluster's scheduler file](local-cluster-takes-the-scheduler-file.md)
 - [A worker's local directory did not exist](local-directory-does-not-exist.md)
 - [A persisted collection that was computed by a local scheduler gave its futures](local-scheduler-returns-futures.md)
+- [Set-up fails if a subclass of `partial` has a lock among its arguments](lock-in-a-partial-fails-set-up.md)
 - [The lock of a thread that outlived its task was held twice](lock-of-a-thread-that-outlives-its-task-is-held-twice.md)
 - [A task's lock is never released if its worker and the scheduler restart together](lock-outlives-a-reboot-during-a-restart.md)
 - [Locking paged memory passes the cap](locked-pages-pass-the-cap.md)
 - [A task that logs is recomputed with a wrong value](logging-task-is-recomputed-wrongly.md)
+- [A snapshot from before any standby led under a new name, though etcd knew of later work](lone-old-folder-leads-under-a-new-name.md)
+- [On crowded cores, one long system call that the gate does not see can pass the cap](long-call-passes-the-cap-on-crowded-cores.md)
 - [A shuffle of long doubles was taken to differ when it was made again](long-double-shuffle-diverges.md)
+- [A sum of several `nanquantile`s depends on the cap](long-nanquantiles-change-their-order.md)
 - [A restart during a long shortage of disk loses jobs' records](long-shortage-loses-jobs-records.md)
 - [One user's long task held up everyone's wide exchanges](long-task-holds-up-every-shuffle.md)
 - [A lost worker failed three times as many `once` tasks as before](long-windows-fail-more-once-tasks.md)
 - [Every task makes a lookup table again under `persist` and `to_delayed`](lookup-table-is-made-by-every-task.md)
 - [A standby that listens on another machine's loopback counts as in step](loopback-standby-takes-over.md)
 - [A looser fence lost rows](looser-fence-loses-rows.md)
+- [With two zones, losing the scheduler's zone kills the other's running tasks](losing-the-small-zone-kills-the-large-zones-tasks.md)
+- [A lost actor's dropped calls stayed on the scheduler for as long as a task's process lived](lost-actors-calls-are-never-released.md)
 - [An error is lost with its link, and its task runs again](lost-error-runs-the-task-again.md)
 - [A process was ended for a lost input while cards were on offer to it](lost-input-ends-a-process-with-cards.md)
 - [After a broadcast, one lost node kept the idle scheduler busy](lost-node-after-broadcast-slows-scheduler.md)
+- [A task that is lost repeats its finished `once` child](lost-parent-repeats-its-once-child.md)
 - [Calls of a lost actor hung if it had been placed](lost-placed-actor-hangs-its-calls.md)
 - [A worker's death fails a training](lost-rank-fails-training.md)
 - [A gang does not end if a rank's input is lost with it](lost-rank-waits-for-its-input.md)
@@ -587,15 +640,19 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [One machine with no route to the bucket failed the whole job](machine-without-its-bucket.md)
 - [The memory manager's copies use up a user's quota](managers-copies-use-up-the-quota.md)
 - [Losing many results that differ when remade freezes the scheduler](many-differing-results-freeze-scheduler.md)
+- [A paged task with many busy threads failed, though it could have gone on](many-paged-threads-wait-for-ever.md)
 - [`Series.map` of another Dask series failed without `meta`](map-through-a-lazy-series-fails.md)
 - [A task that filled 154 MiB on 32 threads was once refused under a cap of 256](margins-refuse-a-task-that-fills-a-reserve.md)
 - [A stored masked array lost its hard mask, or gained a mask](masked-arrays-change-when-stored.md)
 - [A rechunk of masked arrays was taken to differ when it was made again](masked-rechunk-diverges.md)
+- [`--max-slots` was passed when a worker returned after its lease had run out](max-slots-is-passed-as-a-worker-returns.md)
 - [`--max-slots` is passed while a worker is cut off](max-slots-is-passed-when-a-worker-is-cut-off.md)
 - [A tile's members failed together after two crashes](members-lose-their-checksums.md)
 - [An id that a task memoizes for a class is lost with no error](memoized-id-is-lost.md)
 - [A writing task that is too large is not always told the cap](memory-error-omits-the-cap.md)
 - [A restart for memory repeats a committed row, and a running child's](memory-restart-repeats-a-commit.md)
+- [A restart for memory repeats the rows of an open file that has a random name](memory-restart-repeats-a-random-name.md)
+- [A restart for memory repeats an update of a file that is still open](memory-restart-repeats-an-update-in-place.md)
 - [A restart for memory loses a queue's items, and repeats side effects](memory-restart-repeats-effects.md)
 - [An unoptimised graph lost the step after a merge](merge-then-mean-loses-its-key.md)
 - [On pandas 2.2, a shuffled merge's columns shared other blocks than Dask's](merged-blocks-differ-on-pandas-2.md)
@@ -614,8 +671,10 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Nested tasks that have had side effects hang when memory is short](nested-tasks-with-effects-hang.md)
 - [`to_netcdf` can't give bytes while a client is the default](netcdf-to-bytes-fails.md)
 - [A transposed array with a new axis is stored in another order](new-axis-changes-order.md)
+- [A task was paged on a small worker, beside a large one that had just joined](new-large-worker-is-overlooked.md)
 - [Under a new name, a stale standby leads past one that joined after it stopped](new-name-drops-a-standby-it-never-met.md)
 - [Giving up one scheduler of three lets a stale one lead past the other](new-name-drops-the-later-survivor.md)
+- [A task process loses its standard output if its first task closes that](new-thread-takes-a-closed-stream.md)
 - [A new token stranded the old one's locks](new-token-strands-a-lock.md)
 - [A frame ran the old code, or kept its old divisions, after a new upload](new-upload-gives-a-frames-old-answer.md)
 - [`nlargest` in batches gives other rows, if a key of Arrow's floats has NaN](nlargest-of-arrow-nans-depends-on-the-cap.md)
@@ -631,6 +690,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A frame with an `Int64` column was taken to differ when it was made again](nullable-frame-diverges.md)
 - [With numexpr installed, a frame's arithmetic differed from one machine's](numexpr-changes-arithmetic.md)
 - [A task with side effects fails on a full worker, though another has room](offered-task-fills-a-full-worker.md)
+- [An old state folder deletes the object of a variable](old-folder-deletes-a-variables-object.md)
 - [An old state folder silently unregistered a plugin that had changed since](old-folder-drops-plugin-silently.md)
 - [An old state folder gives out the lock of a holder that stays away](old-folder-frees-absent-holders-lock.md)
 - [An old state folder gave out a lock that was held](old-folder-lock-held-twice.md)
@@ -657,6 +717,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An operator's `client.run` inserts its rows into SQLite twice](operators-call-inserts-twice.md)
 - [An operator's `client.run` misses users who have set-up of their own](operators-call-misses-users.md)
 - [An operator's upload changed other users' answers](operators-upload-reaches-other-users.md)
+- [`dask.optimize` of a frame can compute to a shuffle's blocks](optimize-returns-a-shuffles-blocks.md)
 - [A slow machine had commands on plain sockets sent again](optional-runs-repeat-a-command.md)
 - [The client looked up a file system's options as objects](options-taken-for-objects.md)
 - [Optuna's `DaskStorage` lost its trials when the scheduler restarted](optuna-loses-trials-at-restart.md)
@@ -676,6 +737,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [With Arrow's file system, `overwrite=True` cleared the working folder, or the folder being read](overwrite-slips-past-dasks-guards.md)
 - [One client's task that must be redone keeps results from every other client](owed-task-holds-up-other-clients.md)
 - [A result that was made again is withheld for a task that is tied to a dead worker](owed-task-waits-for-a-dead-worker.md)
+- [A task's own error was taken for a lost route](own-error-taken-for-a-lost-route.md)
 - [A task with its own SIGTERM handler can keep part of a program's output](own-handler-lets-a-signal-cut-output.md)
 - [The query for volatile functions breaks a task's transaction](own-query-breaks-a-transaction.md)
 - [Reading a `dateutil` 4 rule raises `ClassChanged`](own-reducer-raises-class-changed.md)
@@ -686,12 +748,15 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An installed package that asked for the thread's id in set-up gets that id in every slot](package-keeps-set-ups-thread-id.md)
 - [An idle actor was killed when another needed memory](paged-actor-is-killed-for-memory.md)
 - [Another writer tears a paged task's long append, and the task succeeds](paged-append-is-torn-unnoticed.md)
+- [A guest with a large input hangs once its host is paged](paged-host-never-takes-its-guests-input.md)
 - [A paged task's `recvmsg` with a timeout gives `EINTR`](paged-recvmsg-is-interrupted.md)
 - [A paged task's socket calls differ from the kernel's](paged-socket-calls-differ.md)
 - [A paged task that sweeps its memory many times neither ends nor fails soon](paged-task-crawls-and-does-not-fail.md)
 - [A paged task waits for ever on a hung disk that nothing else uses](paged-task-hides-a-hung-disk.md)
 - [A paged task that may run only once was stopped for one that could have been paged](paged-task-is-stopped-for-an-unpaged-one.md)
+- [A paged task could wait for memory inside its own fork](paged-task-waits-inside-its-fork.md)
 - [A paged task's error names one of our C files as its input](paging-error-names-our-source.md)
+- [A paged task showed nothing on disk, and got the wrong advice, until it had ended](paging-is-not-shown-while-it-lasts.md)
 - [With pandas 2, a large computed frame had other sums](pandas-2-joins-a-large-result-by-columns.md)
 - [With pandas 2, a shuffle repeated an oversized file's first row](pandas-2-shuffle-repeats-a-row.md)
 - [On pandas 2.2, parsed times depend on the cap](pandas-2-times-take-a-neighbours-offset.md)
@@ -700,6 +765,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A Parquet file that was written in batches had other bytes](parquet-written-in-batches-has-other-bytes.md)
 - [Writes with `ChecksumAlgorithm` failed](part-checksums-are-left-out.md)
 - [A partial copy of the store counts as whole](partial-copy-of-the-store.md)
+- [`to_sql` clears a partition whose table its own graph reads](partition-hides-a-writes-input.md)
 - [A partitioned `to_parquet` on S3 repeats rows if a lost writer's rows change folders](partitioned-parquet-repeats-rows.md)
 - [A persisted collection that was passed to a task was freed before the task had run](passed-collection-is-freed-early.md)
 - [The systemd recipe never restarted a scheduler that had found its disk full or its port taken](passing-faults-stop-the-scheduler-for-good.md)
@@ -734,6 +800,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An edit of a module just after a job's submission can reach that job](prompt-edit-reaches-a-job.md)
 - [`user add` straight after `user revoke` spares her actor](prompt-user-add-spares-a-revoked-actor.md)
 - [A future that a dataset holds twice comes back as two that are not equal](published-future-loses-its-identity.md)
+- [A published dataset that came of a saved result did not always reach the store](published-parts-miss-the-store.md)
 - [A pure call gave its old result after an edit was uploaded](pure-call-ignores-uploaded-edit.md)
 - [When most machines vanished at once, even their shortest tasks waited five minutes](pure-tasks-wait-five-minutes.md)
 - [A state disk that is nearly full for a moment fails `put` and `set` at once](put-does-not-wait-for-room.md)
@@ -748,6 +815,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Work that a leader's folder acknowledged without etcd was overwritten](ran-alone-then-overwritten.md)
 - [`da.random.default_rng().choice` was refused when Dask copied its task](random-choice-is-refused.md)
 - [A passing read error on the spill disk deletes last copies](read-error-deletes-last-copy.md)
+- [A read-only folder outlasts its script on a worker that is not root](read-only-folder-outlasts-its-script.md)
 - [A reader meets a file that a second run is rewriting](reader-meets-second-runs-half-file.md)
 - [A reader's `retry` starts another user's `once` task again](reader-retries-anothers-task.md)
 - [Each reading of a dataset grew the state folder](reading-a-dataset-grows-the-folder.md)
@@ -776,7 +844,9 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A `once` task that a full disk refuses for its package is not tried elsewhere](refused-once-task-goes-nowhere.md)
 - [Optuna's `load_if_exists=True` raises `DataLost`, and after any refused call a study silently misses a result](refused-optuna-call-shortens-the-log.md)
 - [A task that a full disk refuses for its package is sent again without a pause](refused-package-task-spins.md)
+- [One disk that refuses a plugin fails the tasks that need it](refused-plugin-fails-tasks.md)
 - [A refused `publish_dataset` or `Variable.set` destroys the old value](refused-publish-destroys-a-dataset.md)
+- [One disk that refuses an upload fails all of that user's jobs](refused-upload-fails-its-users-jobs.md)
 - [Uploads past a quota fill the state disk](refused-upload-fills-the-state-disk.md)
 - [A queue that is regrouped while it is served loses its tasks](regrouped-queue-is-deleted.md)
 - [The rehearsal of a finaliser can fail its task, or write twice](rehearsal-has-effects.md)
@@ -821,9 +891,12 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A restarted scheduler forgets to save a result that can't be made again](restart-forgets-to-save-a-unique-result.md)
 - [After a restart, results that were about to be saved are given up](restart-gives-up-pending-saves.md)
 - [A restart recorded a failure that no client had been told of](restart-invents-job-failure.md)
+- [A scheduler's restart killed an actor in the middle of a call](restart-kills-an-unlisted-workers-actor.md)
+- [`restart` misjudges whose a set-up's module is, if its name was worked out](restart-misjudges-whose-a-module-is.md)
 - [A restarted worker offered the stub of a result that had stayed](restart-revives-unpicklable-stub.md)
 - [A restart runs finished tasks again for a task that has been cancelled](restart-runs-inputs-of-cancelled-task.md)
 - [A paged task's own alarm does not end a send that a tick restarted](restarted-call-hides-a-signal.md)
+- [After a rolling restart, etcd counted as restored for ever](restarted-etcd-counts-as-restored.md)
 - [A restarted script skips its writers if it clears by a link, or in a cache](restarted-script-clears-by-a-link-or-a-cache.md)
 - [A restarted script clears again and skips its writers, or repeats them](restarted-script-mixes-two-runs.md)
 - [A restarted script starts a `once` task again that had begun and was stopped](restarted-script-repeats-a-begun-once-task.md)
@@ -845,6 +918,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A restore reopened a kept environment](restore-reopens-kept-environment.md)
 - [A restore runs the tasks of a dataset that it knows to be out of date](restore-reruns-outdated-dataset.md)
 - [A restore revives the token of a revoked user's task](restore-revives-a-tasks-token.md)
+- [A restore revives a token that was ended after the backup](restore-revives-ended-token.md)
 - [A restore revives a revoked user's work](restore-revives-revoked-work.md)
 - [A restore ran cancelled jobs, and a connected client's fired ones](restore-runs-cancelled-and-fired-jobs.md)
 - [A restore undid `cache clear`](restore-undoes-cache-clear.md)
@@ -920,6 +994,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Rows that a library keeps for a plugin are lost silently](rows-in-a-librarys-object-are-lost.md)
 - [A plugin whose rows have an `id` gets `TeardownError`](rows-with-an-id-get-a-teardown-error.md)
 - [Some tasks did not see what `client.run` had done](run-misses-some-tasks.md)
+- [A module that a running task has rewritten is run in its old version by other tasks](running-tasks-module-is-not-seen.md)
 - [Two appends to one S3 object lost rows](s3-appends-overwrite-each-other.md)
 - [An s3fs handle that set-up left fails in tasks](s3-handle-is-not-fork-safe.md)
 - [A read from S3 missed what the script had just written](s3-listing-is-stale.md)
@@ -982,6 +1057,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A second run keeps its slot for ever after its client has gone](second-run-outlives-its-client.md)
 - [A task's second run goes on from where its first left a generator](second-run-reads-spent-generator.md)
 - [A second run repeats a move of rows within an SQLite or DuckDB file](second-run-repeats-a-move-of-rows.md)
+- [A second run repeats `rmdir`](second-run-repeats-an-rmdir.md)
 - [A second run brings back a variable or dataset that was removed](second-run-revives-removed-names.md)
 - [A second run leaves a finished task's file half written](second-run-spoils-finished-file.md)
 - [A second run's native code updates a file again, if its first run created it](second-run-updates-a-file-again.md)
@@ -995,6 +1071,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A healthy machine was suspended because a server was down for all](servers-fault-suspends-a-machine.md)
 - [A set that its members' class names may not find its members](set-is-hashed-before-its-class.md)
 - [A set that its members' class names arrives empty](set-named-by-its-class-arrives-empty.md)
+- [A restarted script's set-up clears its tasks' table before the script is refused](set-up-clears-a-table-before-it-is-judged.md)
 - [Tasks shared one position in a file that set-up had opened](set-up-file-is-read-at-one-offset.md)
 - [A flag that comes back with an instance makes other processes skip their set-up](set-up-flag-skips-other-processes.md)
 - [Tasks inherited a lock that a thread of set-up held](set-up-thread-leaves-lock-held.md)
@@ -1012,12 +1089,15 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A text cell of a shared frame could not be set](shared-text-column-cannot-be-set.md)
 - [A worker that is stopped exits at `drain_timeout` with results unwritten](short-drain-saves-nothing.md)
 - [A short outage of etcd failed `put` and `set`](short-etcd-outage-fails-puts.md)
+- [A short timeout blames a sound store](short-timeout-blames-a-sound-store.md)
 - [Two runs overlap, and a lock is held twice, if the next scheduler has a shorter `worker_timeout`](shorter-timeout-overlaps-runs.md)
 - [A task's `shrink_mask` reached later tasks](shrunk-mask-leaks-between-tasks.md)
 - [A shuffle garbled categories, and wrote past its buffer](shuffle-garbles-categories.md)
 - [A shuffle never ended while machines kept vanishing](shuffle-never-ends-on-spot-machines.md)
+- [A shuffle on a series raises `ValueError`](shuffle-on-a-series-raises.md)
 - [A shuffle that fits was refused, if its first partitions were its largest](shuffle-that-fits-is-refused.md)
 - [An exchange's block was taken to differ when it was made again](shuffle-with-times-diverges.md)
+- [Shuffles in a row fail under constant losses, with little disk and no store](shuffles-with-little-room-never-end.md)
 - [A sieve that was made again on another worker could differ](sieve-depends-on-the-cap.md)
 - [SIGTERM to every process of a job had a task commit part of a program's output](signal-to-a-job-cuts-a-programs-output.md)
 - [SIGTERM to the last workers killed their running tasks](sigterm-kills-running-tasks.md)
@@ -1036,9 +1116,11 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A skewed join against a table's index was not sliced](skewed-join-does-not-fit.md)
 - [A skewed merge of two indexes had to fit whole](skewed-merge-of-indexes-does-not-fit.md)
 - [`to_json` and `partition_on` fail on a skewed partition](skewed-partition-is-copied-by-writers.md)
+- [A restarted script that skips a half-finished stage exited with 0](skipped-stage-passes-for-finished.md)
 - [A report says that the cores are the limit of tasks that only sleep](sleeping-tasks-blamed-on-cores.md)
 - [A sliced merge differed from Dask's if a key was -0.0](sliced-merge-differs-on-negative-zero.md)
 - [A sliced merge was taken to differ when a larger worker made it again](sliced-merge-diverges-on-larger-worker.md)
+- [A sliced merge drops rows whose keys differ only after a NUL](sliced-merge-drops-a-mistaken-duplicate.md)
 - [A sliced merge gave its key another type than Dask's](sliced-merge-key-becomes-objects.md)
 - [A sliced merge left labels as objects, where Dask infers their type](sliced-merge-leaves-labels-as-objects.md)
 - [A retry that takes several turns can repeat the old failure](sliced-retry-repeats-the-failure.md)
@@ -1054,6 +1136,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A machine with a very slow link is given up one worker at a time](slow-link-is-given-up-piecemeal.md)
 - [Healthy workers behind a full queue were given up](slow-link-loses-healthy-workers.md)
 - [A slow link repeats finished tasks' side effects](slow-link-repeats-side-effects.md)
+- [On a crowded machine, a task whose packets got no answer was never moved](slow-look-never-finds-an-unanswered-task.md)
 - [A slowly sent job piles up on a few workers](slow-sender-piles-up-work.md)
 - [One large value on a standby's slow link stopped every user](slow-standby-stops-every-user.md)
 - [Closing a SLURMCluster neither waits for teardowns nor reports their failure](slurm-close-loses-teardowns-rows.md)
@@ -1069,6 +1152,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A small user with its own table waited behind large ones](small-user-with-a-table-waits.md)
 - [A worker that restarts with a much smaller cap can run nothing](smaller-cap-pauses-restarted-worker.md)
 - [A restart with a lower `spill_limit` deletes saved results](smaller-spill-limit-deletes-results.md)
+- [Large tasks that had used a plain socket were started side by side](socket-readers-crowd-each-other.md)
 - [A default socket timeout killed later tasks](socket-timeout-kills-later-tasks.md)
 - [Two caches outlive a change of their data](some-caches-outlive-their-data.md)
 - [A task's change to a library's private field in a class is lost with no error](some-class-changes-go-unnoticed.md)
@@ -1078,6 +1162,8 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A link that is several times slower can set the pace of exchanges](somewhat-slow-link-sets-the-pace.md)
 - [A machine that is several times slower can set a job's pace](somewhat-slow-machine-sets-the-pace.md)
 - [A large sort by periods or intervals gave its ties another order](sort-by-periods-reorders-ties.md)
+- [A sick machine's result was made again, though a healthy worker had fetched it since](sound-copy-calls-off-no-run.md)
+- [A result that had left a slow machine was still made again for it](spare-run-of-a-moved-part.md)
 - [A spare run rewrote a `repeatable` task's file while others read it](spare-run-rewrites-a-repeatable-tasks-file.md)
 - [A child that outlived its parent's lost run had its own children stopped](spared-child-loses-its-children.md)
 - [A collection with a generator for each partition can't be computed twice](spawned-generators-are-refused.md)
@@ -1090,6 +1176,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A `method` that committed by its cursor doubled rows](sql-method-commits-by-cursor.md)
 - [A reader of SQLite could not be run again](sqlite-reader-is-stopped.md)
 - [A staged writer failed if its own frame made the folder](stage-precedes-its-inputs.md)
+- [On S3, readers take a killed writer's parts for data](staged-parts-are-read-on-s3.md)
 - [A returning run overwrote a file from an older generation](stale-run-overwrites-redone-file.md)
 - [A task that holds a file lock starts again if its scheduler is silent for 13.5 s](stalled-scheduler-restarts-lock-holder.md)
 - [A debugging test failed now and then](stand-in-for-pandas-is-remembered.md)
@@ -1102,6 +1189,9 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A standby without the store counts as protection, and exits at the takeover](standby-without-the-store.md)
 - [A standby with a failing disk kept a sound leader out](standbys-failing-disk-keeps-the-leader-out.md)
 - [A star join reads its tables from disk for every partition](star-join-reloads-its-tables.md)
+- [A script that read its output before clearing it started over on the lost run's rows](starting-over-reads-the-lost-runs-output.md)
+- [A script that starts over repeats files that its tasks name at random](starting-over-repeats-a-random-name.md)
+- [A static program in a resumed script's set-up cleared its tasks' rows](static-program-in-set-up-clears-rows.md)
 - [`status` called a result stored before the journal did, so a takeover could lose it](status-counts-an-unrecorded-object.md)
 - [`status` and `history` crash on a letter that the terminal's encoding lacks](status-crashes-in-other-locale.md)
 - [`status` shows nothing wrong while a restarted scheduler waits for vanished workers' leases](status-hides-the-wait-for-leases.md)
@@ -1135,6 +1225,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A stuck task held back the finished tasks of its tile, and could not be cancelled](stuck-member-holds-finished-ones.md)
 - [A scheduler restart or a reset connection ends an Optuna study that is kept in a database](study-in-a-database-fails-mid-call.md)
 - [A scheduler restart fails a call that makes an Optuna study in a database](study-is-not-made-across-a-restart.md)
+- [`submit --wait` ignores `--timeout`](submit-ignores-its-timeout.md)
 - [A first run's summary is delivered beside a second run's files](summary-stands-beside-rewritten-files.md)
 - [The children of a superseded run go on, and truncate the files of a job that has returned](superseded-parents-child-spoils-file.md)
 - [A thawed worker overwrote a finished object](superseded-run-overwrites-finished-object.md)
@@ -1170,7 +1261,10 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task that needed 154 MiB was now and then refused under a cap of 256](thread-stacks-are-charged-as-a-block.md)
 - [Threads that submitted one key at once each ran it](threads-run-one-key-twice.md)
 - [Threads that share one `Semaphore` object can leave a lease held](threads-sharing-a-semaphore-leak-leases.md)
+- [With a tied plugin, tasks that start tasks fail once every worker has one waiting](tied-plugin-fails-nested-tasks.md)
 - [With a tied plugin, every job uses the S3 server and keys of the first](tied-plugin-keeps-the-first-jobs-store.md)
+- [With a tied plugin, a job that imports numba makes jobs with other variables fail](tied-plugin-refuses-a-second-job.md)
+- [Ties differ after a frame goes through a bag or an array](ties-differ-after-csv-and-a-bag.md)
 - [Ties come in another order than one machine's after a second `persist`](ties-differ-after-second-persist.md)
 - [A put that had timed out was sent when the scheduler came back](timed-out-put-is-delivered.md)
 - [A `set` that had timed out overwrote a newer value](timed-out-set-overwrites-newer.md)
@@ -1186,15 +1280,20 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Heap that is being given back is charged, so a task that fits is refused](trim-is-charged-to-its-task.md)
 - [A worker with two generations of a result can't be retired](two-generations-block-retirement.md)
 - [A leader that had been given up led again, beside its successor](two-leaders-after-new-name.md)
+- [Two old standbys believe an etcd that is as old, under a new name](two-old-folders-and-an-old-etcd.md)
 - [Two sentinels had one key](two-sentinels-share-a-key.md)
 - [A step on columns of two types depends on the cap](two-types-in-one-step-depend-on-the-cap.md)
 - [On an old folder, an unchanged variable or queue was refused as out of date](unchanged-item-is-called-old.md)
 - [Results that a wrong state folder did not know were deleted after an hour](unclaimed-results-expire.md)
+- [Many threads whose page faults are not counted can pass a small cap](uncounted-threads-pass-the-cap.md)
 - [Undoing a result that came out differently stops the scheduler](undoing-is-one-turn.md)
 - [Undoing a put deleted another client's value](undone-put-deletes-other-value.md)
+- [Files that nobody has edited fail a job as two versions of a module](unedited-files-fail-a-job.md)
 - [A task with 0.75 of a GPU waits for ever for its child with 0.25](unequal-parts-of-a-gpu-hang.md)
+- [The guard's stop cuts short a write of a program that lacks the gate](unhooked-program-is-cut-short.md)
 - [A run that no journal knew of begins beside a later one](unknown-workers-run-begins-beside-a-later-one.md)
 - [With no limit on the stack, a paged block that grows turns to zeros](unlimited-stack-spoils-paged-memory.md)
+- [A folder that is rolled back unmarked can hide a later standby](unmarked-old-folder-hides-a-later-standby.md)
 - [The last acknowledged write could be lost if etcd and the leader's disk both went back](unnoted-write-is-lost.md)
 - [A result that stayed in its process saw later tasks' changes to its input](unpicklable-result-sees-later-changes.md)
 - [Work that needs a copy which can't be read fails after five minutes](unreadable-holder-is-given-up.md)
@@ -1203,6 +1302,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`gather(map(simulate, ...))` failed when a worker was lost](unseeded-map-fails-with-its-worker.md)
 - [An incremental search of an unseeded model fails after a lost worker](unseeded-search-diverges.md)
 - [An update in place can apply twice if its graph does not show the read](unseen-update-applies-twice.md)
+- [A job mixes two versions of a module that it uses without an import](unseen-use-mixes-a-job.md)
 - [Some of the dashboard's reports are untrue](untrue-reports.md)
 - [Reports and the dashboard said untrue things](untrue-statements-in-reports.md)
 - [An overwrite raises the error of a persisted partition that it does not write](unused-partition-fails-an-overwrite.md)
@@ -1210,6 +1310,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`up --standbys` can fail because a connection has taken its port](up-loses-its-ports.md)
 - [`up` ignores `[worker]` in a settings file that is a pipe](up-reads-piped-settings-once.md)
 - [An update of an array in place was applied twice](update-in-place-applies-twice.md)
+- [A script that starts over repeats an update that goes by way of a backup](update-through-a-backup-is-repeated.md)
 - [A script that starts over repeats an update whose file was read by `sendfile`](update-through-a-kernel-copy-is-repeated.md)
 - [After an upgrade, making one nullable column of 0.2 or 0.3 again changed the bytes of the next](upgrade-changes-nullable-bytes.md)
 - [`to_netcdf` jobs from 0.2 deadlocked after an upgrade](upgrade-deadlocks-netcdf-jobs.md)
@@ -1239,14 +1340,18 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A plain user could replace or unregister another's plugin](user-removes-others-plugin.md)
 - [Some users got no slots at all](users-starve-beside-others.md)
 - [A user's task could read the cluster's token](users-task-reads-the-cluster-token.md)
+- [`to_sql` replaces a table that its own graph reads through a view](view-hides-a-writes-input.md)
 - [A joblib call with many views of one memory map runs out of descriptors](views-of-a-map-use-up-descriptors.md)
 - [A large Parquet file with Arrow's views of text could not be read](views-of-text-fail-in-batches.md)
 - [Views parted from their array, and attributes vanished](views-part-from-their-array.md)
+- [`to_sql` refuses a view that has the target's name as any word](views-word-refuses-a-write.md)
 - [A client's tasks lose an option once another client takes its unpicklable result](visit-costs-a-client-its-settings.md)
 - [A module lacks the setting that it made on import, in a process that two clients use](visited-module-loses-its-setting.md)
 - [`wait` and `as_completed` did not take an actor's futures](wait-ignores-an-actors-calls.md)
 - [A gang that has not started fails when one of its workers is away for a moment](waiting-gang-dies-of-a-reset.md)
 - [An original that waits for a second run is taken for a delivered result](waiting-original-forbids-a-redo.md)
+- [Pacing and paging cut libc's waits short](waits-are-cut-short-by-pacing-and-paging.md)
+- [The watch on the user's modules shows in a task](watch-on-modules-shows.md)
 - [`who_has` leaves out one of two names for a result](who-has-omits-a-second-name.md)
 - [A task that asks for a whole GPU gets one that another task is using](whole-gpu-is-shared.md)
 - [Reading a whole object failed if another program replaced it meanwhile](whole-read-of-a-replaced-object.md)
@@ -1260,11 +1365,14 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Two writes of many files to the top of a bucket stop the scheduler](wide-writes-freeze-the-scheduler.md)
 - [A plugin that had been withdrawn failed the next task](withdrawn-plugin-fails-a-task.md)
 - [A script that prints much and exits in a long outage counts as lost](wordy-script-is-lost-in-a-long-outage.md)
+- [A worker exited if it could not make a new process's gate](worker-exits-if-it-cannot-make-a-gate.md)
 - [A worker runs nothing more if its base is killed just after set-up](worker-hangs-once-its-base-is-killed.md)
 - [A worker that was given an address joins the cluster in a scheduler file](worker-ignores-its-address.md)
+- [A deployment mixes a job that has one worker on its client's disk](worker-on-the-clients-disk-is-not-compared.md)
 - [A restore of a newer backup after an older one can bring back a revoked token](worker-vouches-for-an-unknown-token.md)
 - [Two workers with one contact address evict each other for ever](workers-at-one-address-evict-each-other.md)
 - [A task's working folder and NumPy error settings reach another client's tasks](working-folder-reaches-another-client.md)
+- [A write clears its own input, if the read is annotated or takes several text files](wrapped-reader-hides-a-writes-input.md)
 - [A write in a `once` task waits for that task](write-in-a-once-task-waits-for-itself.md)
 - [Two clients' tasks that write to one folder wait for heartbeats](write-inside-a-task-awaits-a-heartbeat.md)
 - [A write that runs inside a failed job's task overwrites the rerun](write-inside-a-task-names-no-target.md)

@@ -56,7 +56,8 @@ def test_it_may_read_what_has_been_cleared_and_written_again(night, tmp_path, cl
     first = f"clear = lambda: rows.write_text('head '); {clearing}"
     night(
         USES_THEN_CLEARS.format(
-            first, "assert rows.read_text() == client.submit(rows.read_text).result() == 'head row '"
+            first,
+            "assert rows.read_text() == client.submit(rows.read_text).result() == 'head row '",
         ),
         says=STARTS_OVER,
     )

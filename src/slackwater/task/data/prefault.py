@@ -14,11 +14,11 @@ from _queue import SimpleQueue  # `queue` would add a native module to every tas
 from collections.abc import Callable, Iterator
 from functools import partial
 
-from slackwater.task.process.own_threads import start_ahead
 from slackwater.config.limits import MIB
 from slackwater.system import pages
 from slackwater.system.cgroups import usable_cores
 from slackwater.task.process.allowance import LEAST_MAPPED, Allowance
+from slackwater.task.process.own_threads import start_ahead
 
 FILLED_BYTES = 16 * MIB  # written from its start without a gap, which shows that it isn't sparse
 PIECE_BYTES = 8 * MIB
