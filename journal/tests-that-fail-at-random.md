@@ -60,3 +60,4 @@ The same search, of five full runs on crowded cores, found these too.
 | A worker exited when it could not make a gate | The product | It tries again |
 | A write was confirmed while its folder still named a standby that it had left behind, in `test_doubt.py` | The product | Fixed |
 | A worker dated a submission after the test's import, in `test_mixed_versions.py` | The test, as the error is allowed | It imports 1.5 s later, which is a margin of time and no event |
+| `test_ties.py` killed a worker before its stopped guard, which could wake and end the program, so an expected failure passed | The test | It kills the worker last. With a pause between the kills, the old order shows it and the new one does not |

@@ -38,7 +38,8 @@ def outlives_its_worker(fleet, line, is_seen=False, **options):
     eventually((folder / "pid").exists)
     eventually(lambda: count_ties(worker) == ties + is_seen)
     program = int((folder / "pid").read_text())
-    signal_all(ours, signal.SIGSTOP), signal_all(ours, signal.SIGKILL)
+    signal_all(ours, signal.SIGSTOP)
+    signal_all(ours[::-1], signal.SIGKILL)  # the worker last, as its death would wake its guard
     try:
         eventually(lambda: not is_running(program), 5)
     except AssertionError:
